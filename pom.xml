@@ -23,6 +23,7 @@
     <module>fenceline-server</module>
     <module>fenceline-ledger</module>
     <module>fenceline-gateway</module>
+    <module>fenceline-admin</module>
     <module>fenceline-testkit</module>
     <module>fenceline-cli</module>
     <module>examples</module>

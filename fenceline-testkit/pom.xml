@@ -10,17 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.fenceline</groupId>
-      <artifactId>fenceline-server</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.fenceline</groupId>
-      <artifactId>fenceline-client</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.fenceline</groupId>
-      <artifactId>fenceline-ledger</artifactId>
+      <artifactId>fenceline-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -50,9 +50,17 @@ class ArchitectureTest {
             "server", List.of("protocol", "transport", "consensus", "engine"),
             "ledger", List.of("protocol", "transport", "client"),
             "gateway", List.of("protocol", "transport", "client"),
+            "admin", List.of("protocol", "transport", "client", "server", "ledger"),
             "testkit",
                 List.of(
-                    "protocol", "transport", "consensus", "engine", "client", "server", "ledger"));
+                    "protocol",
+                    "transport",
+                    "consensus",
+                    "engine",
+                    "client",
+                    "server",
+                    "ledger",
+                    "admin"));
     var architecture =
         layeredArchitecture()
             .consideringOnlyDependenciesInLayers()

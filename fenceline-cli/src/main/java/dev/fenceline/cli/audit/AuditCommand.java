@@ -1,8 +1,9 @@
 package dev.fenceline.cli.audit;
 
+import dev.fenceline.admin.audit.Auditor;
+import dev.fenceline.admin.restore.LossSurvey;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.PrincipalOption;
-import dev.fenceline.cli.restore.LossSurvey;
 import dev.fenceline.cli.verify.CertificateFiles;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.membership;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;

@@ -1,10 +1,11 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.admin.membership.OperatorSession;
+import dev.fenceline.admin.receipt.ExpiringReceipts;
+import dev.fenceline.admin.receipt.LostReceipts;
+import dev.fenceline.admin.receipt.ReceiptDownload;
 import dev.fenceline.cli.Failures;
 import dev.fenceline.cli.cluster.LocalCluster;
-import dev.fenceline.cli.verify.ExpiringReceipts;
-import dev.fenceline.cli.verify.LostReceipts;
-import dev.fenceline.cli.verify.ReceiptDownload;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.protocol.AmbiguousNames;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Principal;

@@ -1,21 +1,21 @@
 package dev.fenceline.cli.restore;
 
+import dev.fenceline.admin.restore.IgnoredGroups;
+import dev.fenceline.admin.restore.LossReport;
+import dev.fenceline.admin.restore.LostCertificates;
+import dev.fenceline.admin.restore.NetworkHolderAccess;
+import dev.fenceline.admin.restore.RestoreAcceptance;
+import dev.fenceline.admin.restore.RestoreSession;
+import dev.fenceline.admin.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.DirectoryOption;
-import dev.fenceline.cli.restore.RestoreSession.Inspection;
 import dev.fenceline.cli.verify.CertificateFiles;
-import dev.fenceline.cli.verify.KnownRestores;
-import dev.fenceline.cli.verify.LostReceipts;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.LockFile;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,7 +88,7 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
         }
         acceptance.repeatAcceptance();
         if (!files.isEmpty()) {
-          recordLostCertificates(
+          LostCertificates.recordLostCertificates(
               directory, access, restored.receipt(), files, spec.commandLine().getErr());
         }
         IgnoredGroups.markMissingParts(session, restored, directory.getRoot(), output);
@@ -108,43 +108,6 @@ public final class AcceptRestoreCommand implements Callable<Integer> {
       lock = LockFile.tryAcquire(directory.getRoot(), LOCK_FILE_NAME, Duration.ofMinutes(1));
     }
     return lock;
-  }
-
-  /**
-   * Keeps the given certificates of lost blocks verifiable after their key set expires, and marks
-   * each restore that has lost one of them as recorded.
-   */
-  static void recordLostCertificates(
-      ClusterDirectory directory,
-      HolderAccess access,
-      Receipt head,
-      CertificateFiles files,
-      PrintWriter warnings)
-      throws IOException {
-    Receipt completeHead =
-        KnownRestores.addRestores(directory.withConfig(access.getVerifier().getConfig()), head);
-    Set<Long> restartEpochs = new TreeSet<>();
-    try (var lostReceipts = new LostReceipts(directory.getRoot(), head.getGroup())) {
-      files.visitCertificates(
-          (source, certificate) -> {
-            try {
-              access.verifySavedCertificate(certificate);
-              restartEpochs.addAll(lostReceipts.addCertificate(completeHead, certificate));
-            } catch (InvalidCertificateException exception) {
-              warnings.printf(
-                  "warning: %s has an %s certificate: %s%n",
-                  source, exception.getVerdict(), exception.getMessage());
-            }
-          });
-      for (long restartEpoch : restartEpochs) {
-        lostReceipts.addRestore(restartEpoch);
-      }
-    }
-    if (restartEpochs.isEmpty()) {
-      warnings.printf(
-          "warning: nothing is recorded, because no file has a valid certificate of a lost block of group=%d%n",
-          head.getGroup());
-    }
   }
 
   private void acceptLoss(ClusterDirectory directory, RestoreAcceptance acceptance, Restore restore)

@@ -1,10 +1,8 @@
 package dev.fenceline.cli.verify;
 
-import com.google.protobuf.ByteString;
+import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.testkit.history.Call;
 import dev.fenceline.testkit.history.HistoryReader;
 import java.io.IOException;
@@ -14,17 +12,7 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The options that supply certificates, singly or in histories. */
-public final class CertificateFiles {
-  /** Receives an unverified certificate and the name of its file. */
-  public interface CertificateVisitor {
-    void visitCertificate(String source, Certificate certificate) throws IOException;
-  }
-
-  /** Receives a branch that a history names. {@code effects} is empty if the history omits them. */
-  public interface BranchVisitor {
-    void visitBranch(DecisionKey decision, ByteString branchId, List<Effect> effects);
-  }
-
+public final class CertificateFiles implements CertificateSource {
   private interface CallVisitor {
     void visitCall(Path file, Call call) throws IOException;
   }
@@ -43,10 +31,12 @@ public final class CertificateFiles {
       description = "Also use these certificates.")
   List<Path> certificateFiles = new ArrayList<>();
 
+  @Override
   public boolean isEmpty() {
     return historyFiles.isEmpty() && certificateFiles.isEmpty();
   }
 
+  @Override
   public void visitCertificates(CertificateVisitor visitor) throws IOException {
     for (Path file : certificateFiles) {
       try {
@@ -70,6 +60,7 @@ public final class CertificateFiles {
         });
   }
 
+  @Override
   public void visitBranches(BranchVisitor visitor) throws IOException {
     visitCalls(
         (_, call) -> {

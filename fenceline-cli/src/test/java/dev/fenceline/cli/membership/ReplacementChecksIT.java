@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.admin.membership.RestorePublisher;
+import dev.fenceline.admin.receipt.ExpiringReceipts;
+import dev.fenceline.admin.receipt.LostReceipts;
+import dev.fenceline.admin.receipt.ReceiptDownload;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.ScriptedReplicasFixture;
-import dev.fenceline.cli.verify.ExpiringReceipts;
-import dev.fenceline.cli.verify.LostReceipts;
-import dev.fenceline.cli.verify.ReceiptDownload;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Digests;

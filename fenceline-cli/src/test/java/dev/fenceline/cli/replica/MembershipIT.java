@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.fenceline.admin.audit.ReplicaProbe;
 import dev.fenceline.cli.CommandResult;
-import dev.fenceline.cli.audit.ReplicaProbe;
 import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;

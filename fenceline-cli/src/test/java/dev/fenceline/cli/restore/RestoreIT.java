@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.admin.membership.RestorePublisher;
+import dev.fenceline.admin.receipt.LostReceipts;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
-import dev.fenceline.cli.membership.RestorePublisher;
-import dev.fenceline.cli.verify.LostReceipts;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Compensation;

@@ -3,6 +3,8 @@ package dev.fenceline.cli.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.admin.receipt.OlderPins;
+import dev.fenceline.admin.receipt.ReceiptDownload;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;

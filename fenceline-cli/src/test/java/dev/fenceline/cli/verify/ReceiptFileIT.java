@@ -3,6 +3,8 @@ package dev.fenceline.cli.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.admin.receipt.ReceiptDownload;
+import dev.fenceline.admin.receipt.ReceiptFile;
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;

@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.admin.receipt.ExpiringReceipts;
+import dev.fenceline.admin.receipt.KnownRestores;
+import dev.fenceline.admin.receipt.LinkedCertificates;
+import dev.fenceline.admin.receipt.LostReceipts;
+import dev.fenceline.admin.receipt.ReceiptDownload;
+import dev.fenceline.admin.receipt.ReceiptFile;
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;

@@ -1,0 +1,332 @@
+package dev.fenceline.admin.membership;
+
+import dev.fenceline.admin.GroupStatuses;
+import dev.fenceline.admin.audit.ReplicaProbe;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterFileReader;
+import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.LockFile;
+import dev.fenceline.protocol.config.MemberSecrets;
+import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.StatusRequest;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Signs membership changes in the operator's directory, and passes them to the running cluster. */
+public final class OperatorSession implements AutoCloseable {
+  private static final Duration SUCCESSOR_POLL_DELAY = Duration.ofSeconds(2);
+
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MAX_LOCK_BACKOFF_MS = 1_000;
+
+  private final Principal principal;
+  private final Duration timeout;
+  private final LockFile lock;
+  private ClusterDirectory directory;
+  private NettyNode node;
+  private ReplicaProbe probe;
+  private @Nullable Principal ignoredReplica;
+
+  public OperatorSession(ClusterDirectory openedDirectory, Principal principal, Duration timeout)
+      throws IOException {
+    this(openedDirectory, principal, timeout, Duration.ZERO);
+  }
+
+  /** {@code lockTimeout} limits the wait for another command in the same directory. */
+  public OperatorSession(
+      ClusterDirectory openedDirectory, Principal principal, Duration timeout, Duration lockTimeout)
+      throws IOException {
+    this.principal = principal;
+    this.timeout = timeout;
+    lock = openedDirectory.acquireMembershipLock(lockTimeout);
+    try {
+      directory = openedDirectory.reloadFiles();
+      StagedKeys.installKeys(directory);
+      node = createNode(directory, principal);
+      probe = startProbe(node);
+    } catch (IOException | RuntimeException exception) {
+      lock.close();
+      throw exception;
+    }
+  }
+
+  private static NettyNode createNode(ClusterDirectory directory, Principal principal) {
+    return principal.role() == Principal.Role.REPLICA
+        ? NettyNode.createAuxiliary(directory, principal)
+        : new NettyNode(directory, principal);
+  }
+
+  private static ReplicaProbe startProbe(NettyNode node) {
+    return node.start(environment -> new ReplicaProbe(environment, STATUS_TIMEOUT));
+  }
+
+  private void startNode() {
+    node = createNode(directory, principal);
+    probe = startProbe(node);
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public ClusterConfig getConfig() {
+    return directory.getConfig();
+  }
+
+  /**
+   * Adopts the changes that the groups know, so that no generation is signed twice.
+   *
+   * @param isExclusive whether to acquire the replicas' lock. It keeps a command in a copy of this
+   *     directory from signing until this session closes.
+   */
+  public void fetchChanges(boolean isExclusive) throws IOException, InterruptedException {
+    var request = StatusRequest.newBuilder().setAcquireMembershipLock(isExclusive).build();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      List<Map<Integer, ReplicaStatus>> groups = waitForQuorumStatuses(request);
+      groups.forEach(this::checkSameLog);
+      directory = directory.withConfig(node.getEnvironment().config());
+      if (!isExclusive || hasLock(groups)) {
+        directory.saveClusterFile();
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "too few replicas grant the membership lock, so a command in another directory may be changing the members of this cluster; nothing is signed");
+      }
+      // Two commands may each hold a part of the locks, which only closing releases.
+      node.close();
+      Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_LOCK_BACKOFF_MS));
+      startNode();
+    }
+  }
+
+  /**
+   * Throws if an honest replica has the terminal of {@code entry} with other groups or zones. It
+   * would refuse the addition, and so every later change of this directory.
+   */
+  public void checkSameTerminal(GroupConfig.FixedEntry entry)
+      throws IOException, InterruptedException {
+    Predicate<GroupConfig.FixedEntry> isConflict =
+        other ->
+            other.getKey().equals(entry.getKey()) && !other.getValue().equals(entry.getValue());
+    for (Map<Integer, ReplicaStatus> statuses :
+        waitForQuorumStatuses(StatusRequest.newBuilder().setIncludeTerminals(true).build())) {
+      if (statuses.values().stream()
+              .filter(status -> status.getTerminalEntriesList().stream().anyMatch(isConflict))
+              .count()
+          >= Quorums.WEAK_QUORUM) {
+        throw new ConfigException(
+            "the replicas have %s with other groups or zones than %s, so nothing is signed. Copy that terminal from a replica's cluster file to %s"
+                .formatted(entry.getKey(), entry.getValue(), directory.getClusterFile()));
+      }
+    }
+  }
+
+  private List<Map<Integer, ReplicaStatus>> waitForQuorumStatuses(StatusRequest request)
+      throws IOException, InterruptedException {
+    return waitUntil(
+        () -> Optional.of(readQuorumStatuses(request)).filter(found -> !found.isEmpty()),
+        () -> "no group has 5 replicas that answer, so the cluster file may lack changes");
+  }
+
+  /** Returns the statuses of each group in which 5 replicas answer. */
+  private List<Map<Integer, ReplicaStatus>> readQuorumStatuses(StatusRequest request) {
+    List<CompletableFuture<Map<Integer, ReplicaStatus>>> groups =
+        IntStream.range(0, getConfig().groupCount())
+            .mapToObj(group -> readStatuses(group, request))
+            .toList();
+    return groups.stream()
+        .map(CompletableFuture::join)
+        .filter(statuses -> statuses.size() >= Quorums.QUORUM)
+        .toList();
+  }
+
+  /**
+   * Only 3 refusals prove a rival command. A group with fewer, and without 5 grants, counts like
+   * one that does not answer, which its faulty members could also cause by silence.
+   */
+  static boolean hasLock(List<Map<Integer, ReplicaStatus>> groups) {
+    return groups.stream().anyMatch(group -> countGrants(group) >= Quorums.QUORUM)
+        && groups.stream()
+            .allMatch(group -> group.size() - countGrants(group) < Quorums.WEAK_QUORUM);
+  }
+
+  private static long countGrants(Map<Integer, ReplicaStatus> statuses) {
+    return statuses.values().stream().filter(ReplicaStatus::getHasMembershipLock).count();
+  }
+
+  /** Throws if an honest replica of a group has applied a change that this session's log lacks. */
+  private void checkSameLog(Map<Integer, ReplicaStatus> statuses) {
+    if (statuses.values().stream().filter(status -> !hasSameLog(status)).count()
+        >= Quorums.WEAK_QUORUM) {
+      throw new ConfigException(
+          ("the cluster has applied a change from another directory in place of one in %s. "
+                  + "Copy cluster.json from that directory, delete %s, and repeat the change")
+              .formatted(directory.getClusterFile(), directory.getLearnedFile()));
+    }
+  }
+
+  /** A replica sends its changes before its status, so the node has the applied one. */
+  private boolean hasSameLog(ReplicaStatus status) {
+    MembershipLog log = node.getEnvironment().config().log();
+    return status.getConfigGeneration() <= log.getGeneration()
+        && log.computeDigestAt((int) status.getConfigGeneration()).equals(status.getConfigDigest());
+  }
+
+  private boolean isApplied(Map<Integer, ReplicaStatus> statuses, int generation) {
+    checkSameLog(statuses);
+    statuses.values().removeIf(status -> !hasSameLog(status));
+    return GroupStatuses.countApplied(statuses, generation) >= Quorums.QUORUM;
+  }
+
+  /**
+   * Signs a change, records it in the cluster file and sends it to the connected replicas.
+   *
+   * @param secrets the private keys that the change introduces, if any
+   */
+  public void publishChange(MembershipChange.Builder change, @Nullable MemberSecrets secrets)
+      throws IOException {
+    ClusterConfig changed = checkChange(change);
+    if (secrets != null) {
+      StagedKeys.stageKeys(directory, secrets);
+    }
+    boolean hasNewOperatorKey =
+        changed.log().isRetired(getConfig().getPublicKey(Principal.OPERATOR));
+    directory = directory.withConfig(changed);
+    directory.saveClusterFile();
+    Membership membership = node.getEnvironment().membership();
+    try {
+      node.call(
+          Executors.callable(() -> membership.restoreChanges(changed.log().listChangesAfter(0))));
+    } catch (ConfigException exception) {
+      directory = directory.withConfig(membership.getConfig());
+      directory.saveClusterFile();
+      throw new IOException(
+          "another directory has signed generation=%d first, so this change is dropped; run the command again"
+              .formatted(changed.getGeneration()),
+          exception);
+    } finally {
+      StagedKeys.installKeys(directory);
+    }
+    if (hasNewOperatorKey) {
+      node.close();
+      startNode();
+    }
+  }
+
+  /** Returns the configuration after {@code change}, or throws {@link ConfigException}. */
+  public ClusterConfig checkChange(MembershipChange.Builder change) throws IOException {
+    Keyring keyring = node.getEnvironment().keyring();
+    ClusterConfig changed =
+        Membership.verifyChange(
+            getConfig(), MembershipChanges.signChange(getConfig(), keyring, change), keyring);
+    ClusterFileReader.checkConfig(Path.of("the changed cluster.json"), changed);
+    return changed;
+  }
+
+  /** Waits until 5 replicas of every group have applied all changes. */
+  public void waitUntilApplied() throws IOException, InterruptedException {
+    int generation = getConfig().getGeneration();
+    long startNanos = System.nanoTime();
+    Map<Integer, CompletableFuture<Map<Integer, ReplicaStatus>>> pendingGroups = new TreeMap<>();
+    IntStream.range(0, getConfig().groupCount())
+        .forEach(group -> pendingGroups.put(group, readStatuses(group)));
+    waitUntil(
+        () -> {
+          pendingGroups.values().removeIf(statuses -> isApplied(statuses.join(), generation));
+          if (System.nanoTime() - startNanos > SUCCESSOR_POLL_DELAY.toNanos()) {
+            // The successor of ignoredReplica may be the fifth replica of its group.
+            ignoredReplica = null;
+          }
+          pendingGroups.replaceAll((group, _) -> readStatuses(group));
+          return Optional.of(pendingGroups).filter(Map::isEmpty);
+        },
+        () ->
+            "generation=%d is signed, but the groups %s have not applied it. They do so once they have a quorum; `fenceline member sync` waits for that"
+                .formatted(generation, pendingGroups.keySet()));
+  }
+
+  /** Completes with the status of each replica of {@code group} that answers, by index. */
+  public CompletableFuture<Map<Integer, ReplicaStatus>> readStatuses(int group) {
+    return readStatuses(group, StatusRequest.getDefaultInstance());
+  }
+
+  private CompletableFuture<Map<Integer, ReplicaStatus>> readStatuses(
+      int group, StatusRequest request) {
+    Map<Integer, ReplicaStatus> statuses = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            IntStream.range(0, Quorums.GROUP_SIZE)
+                .mapToObj(index -> Principal.ofReplica(group, index))
+                .filter(replica -> !replica.equals(ignoredReplica))
+                .map(
+                    replica ->
+                        probe
+                            .readStatus(replica, request)
+                            .thenAccept(
+                                reply ->
+                                    reply.ifPresent(
+                                        status -> statuses.put(replica.index(), status))))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> statuses);
+  }
+
+  public boolean isAnswering(Principal replica) {
+    return probe.readStatus(replica).join().isPresent();
+  }
+
+  public CertificateVerifier createVerifier() {
+    return node.getEnvironment().createVerifier();
+  }
+
+  /**
+   * Stops asking {@code replica} for its status, because it is down until its new key is installed.
+   */
+  public void ignoreReplica(Principal replica) {
+    ignoredReplica = replica;
+  }
+
+  public <T> T waitUntil(Supplier<Optional<T>> findResult, Supplier<String> describeTimeout)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Optional<T> result = findResult.get();
+    while (result.isEmpty()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(describeTimeout.get());
+      }
+      Thread.sleep(GroupStatuses.POLL_INTERVAL);
+      result = findResult.get();
+    }
+    return result.get();
+  }
+
+  @Override
+  public void close() throws IOException {
+    node.close();
+    lock.close();
+  }
+}

@@ -1,0 +1,309 @@
+package dev.fenceline.admin.restore;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.stream.InvalidPageException;
+import dev.fenceline.client.stream.PageVerifier;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ResultOrigin;
+import dev.fenceline.protocol.wire.StreamPage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies the blocks after a restore's cut that the external service has recorded. */
+final class LedgerHistory {
+  /**
+   * The results of one block, or the applied effects of one entry that release 0.1.0 recorded.
+   *
+   * @param receiptHash null for an entry of release 0.1.0, which has no receipts
+   * @param isLost false for a block of the group's new history
+   * @param isContiguous false after a gap in the record; {@code results} then has only verdicts
+   */
+  record RecordedBlock(
+      ResultOrigin origin,
+      List<Result> results,
+      @Nullable ByteString receiptHash,
+      boolean isLost,
+      boolean isContiguous) {
+    boolean isCertified() {
+      return receiptHash != null;
+    }
+  }
+
+  /** Receives the blocks in order. */
+  interface Visitor {
+    void visitBlock(RecordedBlock block) throws IOException;
+  }
+
+  /** Receives each block's receipt hash before the {@link Visitor} receives the block. */
+  private interface ReceiptVisitor {
+    void visitReceipt(Receipt receipt, ByteString hash, boolean isExpired) throws IOException;
+  }
+
+  private final HolderAccess access;
+  private final CertificateVerifier verifier;
+
+  LedgerHistory(HolderAccess access) {
+    this.access = access;
+    this.verifier = access.getVerifier();
+  }
+
+  /**
+   * Visits the blocks after the cut of the last restore in {@code head}. Throws at the first that
+   * is unavailable, invalid or does not continue the kept ones, and at the end if the shard may
+   * have delivered more than its record shows.
+   */
+  void visitBlocks(Receipt head, Visitor visitor) throws IOException {
+    int group = head.getGroup();
+    LedgerStatus status = access.readLedgerStatus(group).orElse(null);
+    if (status == null) {
+      return;
+    }
+    // Until a rewind ends, the status and the record show the earlier history, with every effect.
+    Receipt last = readLastReceipt(group, status);
+    new RestoreLineage(access, head).checkReceipt(last);
+    if (last.getSequence() > 0 && last.getEpoch() < Restores.getKeptRestartEpoch(head)) {
+      // The shard has not followed an earlier restore, whose import the backup holds.
+      checkRecordComplete(status, head);
+      return;
+    }
+    Restore restore = Restores.getLastRestore(head);
+    LinkedReceipts linked = collectLinkedReceipts(group, restore);
+    ReceiptVisitor checkLink =
+        (receipt, hash, isExpired) -> {
+          long sequence = receipt.getSequence();
+          if (isExpired && !linked.isLinked(sequence, hash)) {
+            throw new IOException(
+                "its block with sequence="
+                    + sequence
+                    + " is from an expired key set, and leads to no pin");
+          }
+        };
+    readRecord(group, restore, checkLink, visitor);
+    checkRecordComplete(status, head);
+  }
+
+  private static void checkRecordComplete(LedgerStatus status, Receipt head) throws IOException {
+    if (status.hasEvidence()) {
+      throw new IOException("it has stopped at a fork of the group");
+    }
+    if (status.getRecoveriesCount() > 0 && mayLackBlocks(status, head)) {
+      throw new IOException(
+          "its recovery is unfinished, so it may have delivered blocks after sequence="
+              + status.getSequence());
+    }
+    String streamError = status.getStreamError();
+    if (!streamError.isEmpty()
+        && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())) {
+      throw new IOException("its delivery has stopped with " + streamError);
+    }
+    if (status.getIsPositionUnverified() && !isDeclaredCurrent(status, head)) {
+      throw new IOException(
+          ("group=%d has not confirmed the shard's position since the shard started, so its data may be an old copy that lacks delivered blocks after sequence=%d."
+                  + " If the shard has the data on which it last ran, stop it, run `fenceline external recover --directory D --index I --group %1$d --commands execute`, and start it")
+              .formatted(head.getGroup(), status.getSequence()));
+    }
+  }
+
+  /** Only the last recovery can be in progress, and none ends while the group is suspended. */
+  private static boolean mayLackBlocks(LedgerStatus status, Receipt head) {
+    return !status.getRecoveriesList().getLast().getIsComplete()
+        && !isDeclaredCurrent(status, head);
+  }
+
+  /**
+   * Returns whether the last recovery has kept every entry, executes commands and covers the
+   * restore in {@code head}.
+   */
+  private static boolean isDeclaredCurrent(LedgerStatus status, Receipt head) {
+    if (status.getRecoveriesCount() == 0) {
+      return false;
+    }
+    LedgerRecovery recovery = status.getRecoveriesList().getLast();
+    return !recovery.getHasLostEntries()
+        && !recovery.getSkipsCommands()
+        && recovery.getEndEpoch() > Restores.getRestartEpoch(head);
+  }
+
+  /** Returns the default instance if the shard has no receipt. It is unverified. */
+  private Receipt readLastReceipt(int group, LedgerStatus status) throws IOException {
+    if (status.getProof().getReceiptsCount() > 0) {
+      return Receipt.parseFrom(status.getProof().getReceipts(0));
+    }
+    // The shard is in the middle of a large delivery, or before its first block.
+    LedgerRecordQuery query =
+        LedgerRecordQuery.newBuilder()
+            .setIncludeBlocks(true)
+            .setFromSequence(status.getSequence())
+            .build();
+    ByteString receipt = ByteString.EMPTY;
+    for (LedgerEntry entry : access.readRecordPage(group, query).getEntriesList()) {
+      receipt =
+          entry.getBlocksCount() == 0 ? receipt : entry.getBlocksList().getLast().getReceipt();
+    }
+    return Receipt.parseFrom(receipt);
+  }
+
+  /** Reads the record once in advance, if the group has an expired key set. */
+  private LinkedReceipts collectLinkedReceipts(int group, Restore restore) {
+    MembershipLog log = verifier.getConfig().log();
+    Set<ByteString> pinnedHashes = log.collectPinnedHashes(group);
+    var linked = new LinkedReceipts();
+    if (log.isKeySetExpired(group, 0)) {
+      try {
+        readRecord(
+            group,
+            restore,
+            (receipt, hash, isExpired) ->
+                linked.addReceipt(receipt, hash, isExpired, pinnedHashes.contains(hash)),
+            _ -> {});
+      } catch (IOException _) {
+        // The second read fails at the same block, or at the first one that is not linked.
+      }
+    }
+    return linked;
+  }
+
+  private void readRecord(
+      int group, Restore restore, ReceiptVisitor receiptVisitor, Visitor visitor)
+      throws IOException {
+    Reader reader = new Reader(group, restore, receiptVisitor, visitor);
+    LedgerRecordQuery.Builder query =
+        LedgerRecordQuery.newBuilder()
+            .setIncludeBlocks(true)
+            .setFromSequence(restore.getKeptSequence() + 1);
+    LedgerRecordPage page;
+    do {
+      page = access.readRecordPage(group, query.build());
+      if (page.getFirstRetainedSequence() > query.getFromSequence()) {
+        reader.skipPrunedBlocks(page.getFirstRetainedSequence() - 1);
+      }
+      for (LedgerEntry entry : page.getEntriesList()) {
+        reader.addEntry(entry);
+      }
+      query.setFromSequence(page.getNextSequence());
+    } while (page.getHasMore());
+    if (reader.prunedSequence > 0) {
+      throw new IOException(
+          "its record is pruned through sequence="
+              + reader.prunedSequence
+              + ", so later blocks supply only outcomes");
+    }
+    if (reader.pages.getUnprovenBlockCount() > 0) {
+      throw new IOException("no proof covers its blocks after sequence=" + reader.sequence);
+    }
+  }
+
+  private final class Reader {
+    private final Restore restore;
+    private final ReceiptVisitor receiptVisitor;
+    private final Visitor visitor;
+    private final PageVerifier pages;
+    private long sequence;
+    private long prunedSequence;
+
+    /** The receipt hash of block {@code sequence}; null after an entry without receipts. */
+    private @Nullable ByteString receiptHash;
+
+    Reader(int group, Restore restore, ReceiptVisitor receiptVisitor, Visitor visitor) {
+      this.receiptVisitor = receiptVisitor;
+      this.restore = restore;
+      this.visitor = visitor;
+      pages = new PageVerifier(verifier.withExpiredKeys(), group);
+      sequence = restore.getKeptSequence();
+      receiptHash = restore.getKeptReceiptHash();
+    }
+
+    void skipPrunedBlocks(long lastSequence) {
+      sequence = lastSequence;
+      prunedSequence = lastSequence;
+      receiptHash = null;
+    }
+
+    void addEntry(LedgerEntry entry) throws IOException {
+      long newBlockCount = entry.getSequence() - sequence - pages.getUnprovenBlockCount();
+      if (newBlockCount <= 0) {
+        return;
+      }
+      if (entry.getBlocksCount() == 0) {
+        ResultOrigin origin =
+            ResultOrigin.newBuilder()
+                .setSequence(entry.getSequence())
+                .setSequenceUncertainty(newBlockCount - 1)
+                .setEpoch(restore.getRestartEpoch() - 1)
+                .build();
+        visitBlock(origin, entry.getResultsList(), null, true);
+        sequence = entry.getSequence();
+        receiptHash = null;
+        return;
+      }
+      int firstIndex = (int) Math.max(0, entry.getBlocksCount() - newBlockCount);
+      StreamPage.Builder page =
+          StreamPage.newBuilder()
+              .addAllBlocks(entry.getBlocksList().subList(firstIndex, entry.getBlocksCount()));
+      if (entry.hasProof()) {
+        page.setProof(entry.getProof());
+      }
+      try {
+        for (StreamBlock block : pages.addPage(page.build(), sequence)) {
+          addProvenBlock(block, verifier.hasExpiredKeys(entry.getProof()));
+        }
+      } catch (InvalidPageException exception) {
+        throw new IOException("its record is invalid: " + exception.getMessage(), exception);
+      }
+    }
+
+    private void addProvenBlock(StreamBlock block, boolean isExpired) throws IOException {
+      Receipt receipt = block.receipt();
+      if (receiptHash != null && !receiptHash.equals(receipt.getParentReceiptHash())) {
+        if (sequence == restore.getKeptSequence()) {
+          throw RestoreLineage.createReplacedBlockFailure(receipt.getGroup(), sequence);
+        }
+        throw new IOException(
+            "its block with sequence="
+                + receipt.getSequence()
+                + " does not descend from the last kept block");
+      }
+      sequence = receipt.getSequence();
+      receiptHash = Digests.computeDigest(Digests.Domain.RECEIPT, block.receiptBytes());
+      receiptVisitor.visitReceipt(receipt, receiptHash, isExpired);
+      ResultOrigin origin =
+          ResultOrigin.newBuilder()
+              .setRestartEpoch(Restores.getRestartEpoch(receipt))
+              .setEpoch(receipt.getEpoch())
+              .setSequence(sequence)
+              .build();
+      visitBlock(
+          origin,
+          block.results(),
+          receiptHash,
+          Restores.isLost(restore, receipt.getEpoch(), sequence));
+    }
+
+    private void visitBlock(
+        ResultOrigin origin, List<ByteString> results, @Nullable ByteString hash, boolean isLost)
+        throws IOException {
+      boolean isContiguous = prunedSequence == 0;
+      List<Result> parsed =
+          results.stream()
+              .map(StreamBlock::parseResult)
+              .filter(result -> isContiguous || result.hasVerdict())
+              .toList();
+      visitor.visitBlock(new RecordedBlock(origin, parsed, hash, isLost, isContiguous));
+    }
+  }
+}
