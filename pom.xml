@@ -19,6 +19,7 @@
     <module>fenceline-consensus</module>
     <module>fenceline-engine</module>
     <module>fenceline-transport</module>
+    <module>fenceline-monitoring</module>
     <module>fenceline-client</module>
     <module>fenceline-server</module>
     <module>fenceline-ledger</module>

@@ -1,5 +1,6 @@
 # Prometheus alert rules. They assume the scrape jobs fenceline-replica, fenceline-ledger and fenceline-gateway.
-# docs/operations.md has the response to each alert.
+# docs/operations.md has the response to each alert. Scrape at least every 15 s.
+# Each rule about a group keeps the label cluster_id, and counts a replica once however many jobs scrape it.
 groups:
   - name: fenceline-safety
     rules:
@@ -9,7 +10,7 @@ groups:
         annotations:
           summary: "Replica {{ $labels.index }} of group {{ $labels.group }} holds conflicting certificates."
       - alert: FencelineRestorePending
-        expr: sum by (group) (fenceline_restore_pending) >= 3
+        expr: sum by (cluster_id, group) (max by (cluster_id, group, index) (fenceline_restore_pending)) >= 3
         labels: {severity: critical}
         annotations:
           summary: "Group {{ $labels.group }} was restored from a backup, and waits for the operator's acceptance."
@@ -25,12 +26,14 @@ groups:
           summary: "Replica {{ $labels.index }} of group {{ $labels.group }} read an invalid log record."
 
   - name: fenceline-availability
+    interval: 5s
     rules:
       # The second term keeps a group in the result after all of its replicas have stopped answering.
+      # It omits a target that now answers for another cluster or group.
       - record: group:fenceline_active:sum
         expr: >-
-          sum by (group) (fenceline_active)
-          or 0 * count by (group) (last_over_time(fenceline_active[1d]))
+          sum by (cluster_id, group) (max by (cluster_id, group, index) (fenceline_active))
+          or 0 * count by (cluster_id, group) (last_over_time(fenceline_active[1d]) unless on (job, instance) up == 1)
       - alert: FencelineNoQuorum
         expr: group:fenceline_active:sum < 5
         for: 30s
@@ -38,7 +41,9 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has {{ $value }} replicas that vote with a quorum, and needs 5."
       - alert: FencelineNoSpareReplica
-        expr: sum by (group) (fenceline_ready) <= 5 and group:fenceline_active:sum >= 5
+        expr: >-
+          sum by (cluster_id, group) (max by (cluster_id, group, index) (fenceline_ready)) <= 5
+          and group:fenceline_active:sum >= 5
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -61,6 +66,41 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The gateway at {{ $labels.instance }} does not answer."
+      - alert: FencelineGatewayDisconnected
+        expr: fenceline_gateway_active_replicas < 5
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} reaches {{ $value }} voting replicas of group {{ $labels.group }}, and needs 5."
+      - record: instance:fenceline_gateway_failed_commits:increase1m
+        expr: >-
+          sum without (status)
+          (increase(fenceline_gateway_request_duration_seconds_count{route="/v1/decisions/commit", status=~"429|5.."}[1m]))
+      - alert: FencelineCommitsFailing
+        expr: >-
+          instance:fenceline_gateway_failed_commits:increase1m >= 3
+          and instance:fenceline_gateway_failed_commits:increase1m > 0.05 * sum without (status)
+          (increase(fenceline_gateway_request_duration_seconds_count{route="/v1/decisions/commit"}[1m]))
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 5% of the commits through the gateway at {{ $labels.instance }} time out or are refused."
+      - alert: FencelineDeliveryStalled
+        expr: fenceline_ledger_lag_seconds > 15 or fenceline_ledger_stalled == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger shard at {{ $labels.instance }} reports a stalled delivery of group {{ $labels.group }}."
+      # The replicas report this, so it also covers an application consumer, which has no metrics.
+      - alert: FencelineConsumerStalled
+        expr: >-
+          quantile by (cluster_id, group, consumer) (0.5, fenceline_consumer_acknowledged_sequence)
+          < on (cluster_id, group) group_left
+          quantile by (cluster_id, group) (0.5, fenceline_last_applied_sequence offset 30s)
+          and on (cluster_id, group) group:fenceline_active:sum >= 5
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "consumer-{{ $labels.consumer }} has not acknowledged effects of group {{ $labels.group }} that are 30 s old."
       - alert: FencelineReplicaNotActive
         expr: fenceline_active == 0
         for: 15m
@@ -69,7 +109,7 @@ groups:
           summary: "Replica {{ $labels.index }} of group {{ $labels.group }} has not rejoined, or reaches no quorum."
       # Epochs can be skipped, so this counts changes. The median ignores 3 replicas that catch up or lie.
       - alert: FencelineFrequentLeaderChanges
-        expr: quantile by (group) (0.5, changes(fenceline_epoch[15m])) > 10
+        expr: quantile by (cluster_id, group) (0.5, changes(fenceline_epoch[15m])) > 10
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} changed its leader more than 10 times in 15 minutes."
@@ -83,7 +123,10 @@ groups:
   - name: fenceline-storage
     rules:
       - alert: FencelineDiskFull
-        expr: sum by (group) (fenceline_disk_nearly_full) >= 3
+        expr: >-
+          sum by (cluster_id, group) (max by (cluster_id, group, index) (fenceline_disk_nearly_full)) >= 3
+          or (group:fenceline_active:sum >= 5) - sum by (cluster_id, group)
+          (max by (cluster_id, group, index) (fenceline_disk_nearly_full and fenceline_active > 0)) < 5
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -113,19 +156,19 @@ groups:
         annotations:
           summary: "RocksDB is behind on replica {{ $labels.index }} of group {{ $labels.group }}."
       - alert: FencelineConsumerBehind
-        expr: min by (group) (fenceline_consumer_lag_blocks) > 50000
+        expr: min by (cluster_id, group) (fenceline_consumer_lag_blocks) > 50000
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A consumer of group {{ $labels.group }} is behind, which blocks pruning."
       - alert: FencelineNoConsumer
-        expr: quantile by (group) (0.5, fenceline_consumers) == 0
+        expr: quantile by (cluster_id, group) (0.5, fenceline_consumers) == 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} has no consumer, so it prunes nothing."
       - alert: FencelinePruningPaused
-        expr: max by (group) (fenceline_pruning_paused) == 1
+        expr: max by (cluster_id, group) (fenceline_pruning_paused) == 1
         labels: {severity: warning}
         annotations:
           summary: "A forward clock jump paused pruning in group {{ $labels.group }}."

@@ -19,8 +19,9 @@
       <classifier>linux64</classifier>
     </dependency>
     <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-exporter-httpserver</artifactId>
+      <groupId>dev.fenceline</groupId>
+      <artifactId>fenceline-monitoring</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.fenceline</groupId>

@@ -28,8 +28,9 @@
       <artifactId>prometheus-metrics-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-exporter-httpserver</artifactId>
+      <groupId>dev.fenceline</groupId>
+      <artifactId>fenceline-monitoring</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

@@ -59,7 +59,7 @@ final class GatewayCommand implements Callable<Integer> {
             directory,
             coordinator,
             new InetSocketAddress(host, Objects.requireNonNullElse(port, configuredPort)));
-    Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+    Runtime.getRuntime().addShutdownHook(new Thread(gateway::drainAndClose));
     ProcessFile.markListening(directory, coordinator);
     spec.commandLine()
         .getErr()

@@ -43,24 +43,34 @@ class ArchitectureTest {
   void dependenciesPointDownward() {
     Map<String, List<String>> allowedDependencies =
         Map.of(
-            "consensus", List.of("protocol"),
-            "engine", List.of("protocol"),
-            "transport", List.of("protocol"),
-            "client", List.of("protocol", "transport"),
-            "server", List.of("protocol", "transport", "consensus", "engine"),
-            "ledger", List.of("protocol", "transport", "client"),
-            "gateway", List.of("protocol", "transport", "client"),
-            "admin", List.of("protocol", "transport", "client", "server", "ledger"),
+            "consensus",
+            List.of("protocol"),
+            "engine",
+            List.of("protocol"),
+            "transport",
+            List.of("protocol"),
+            "monitoring",
+            List.of("protocol"),
+            "client",
+            List.of("protocol", "transport"),
+            "server",
+            List.of("protocol", "transport", "monitoring", "consensus", "engine"),
+            "ledger",
+            List.of("protocol", "transport", "monitoring", "client"),
+            "gateway",
+            List.of("protocol", "transport", "client"),
+            "admin",
+            List.of("protocol", "transport", "client", "server", "ledger"),
             "testkit",
-                List.of(
-                    "protocol",
-                    "transport",
-                    "consensus",
-                    "engine",
-                    "client",
-                    "server",
-                    "ledger",
-                    "admin"));
+            List.of(
+                "protocol",
+                "transport",
+                "consensus",
+                "engine",
+                "client",
+                "server",
+                "ledger",
+                "admin"));
     var architecture =
         layeredArchitecture()
             .consideringOnlyDependenciesInLayers()

@@ -23,10 +23,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The HTTP/JSON API of one coordinator. HTTP and the client share one thread. */
@@ -35,6 +37,9 @@ public final class Gateway implements AutoCloseable {
 
   /** In a larger cluster terminals are connected only as /readyz needs them, or on first use. */
   private static final int MAX_PRECONNECTED_GROUPS = 16;
+
+  /** A request that was sent before the signal can still be in the network or the accept queue. */
+  private static final Duration ARRIVAL_TIMEOUT = Duration.ofSeconds(1);
 
   private final FencelineClient client;
   private final LedgerClient ledger;
@@ -106,6 +111,21 @@ public final class Gateway implements AutoCloseable {
 
   List<String> listRoutes() {
     return router.listRoutes();
+  }
+
+  /** Closes the gateway once its requests have completed, or have had their default timeout. */
+  public void drainAndClose() {
+    router.markDraining();
+    new CompletableFuture<Void>()
+        .completeOnTimeout(null, ARRIVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    router.markStopping();
+    server.close();
+    // With a retired key, no request can complete.
+    if (!retirement.isDone()) {
+      server.awaitResponses(ClientOptions.DEFAULTS.timeout());
+    }
+    closeClients();
   }
 
   /** Running commits are answered with {@code UNKNOWN}. */

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.ledger.NoExternalServiceException;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Principal;
@@ -142,6 +143,7 @@ class GatewayHttpTest {
       /v1/resources/T01/a/b/free-windows?from=5&to=5    |                       | 400 | window is empty
       /v1/resources/T01/a/fee-%C4                       |                       | 400 | not valid UTF-8
       /v1/effects?terminal=T02                          |                       | 403 | no grant
+      /v1/effects?terminal=T01                          |                       | 403 | shares group=0
       /v1/effects?terminal=T01&cursor=3:1               |                       | 400 | the terminal has the groups [0]
       """)
   void reportsBadInputAsAProblem(
@@ -316,6 +318,24 @@ class GatewayHttpTest {
             .contains("id: " + cursor);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/status", "/status/main.js"})
+  void linksTheStatusPageWithRelativePaths(String path) throws Exception {
+    URI target = URI.create("http://localhost:" + gateway.getAddress().getPort() + path);
+    assertThat(
+            HTTP.send(HttpRequest.newBuilder(target).build(), HttpResponse.BodyHandlers.ofString())
+                .body())
+        .containsPattern("\"(status|v1)/")
+        .doesNotContainPattern("[\"`]/(status|v1)/");
+  }
+
+  @Test
+  void reportsAMissingExternalServiceAsPermanent() {
+    JsonNode problem = Problem.fromFailure(new NoExternalServiceException()).formatJson();
+    assertThat(problem.path("status").asInt()).isEqualTo(409);
+    assertThat(problem.path("retryable").asBoolean()).isFalse();
   }
 
   @Test

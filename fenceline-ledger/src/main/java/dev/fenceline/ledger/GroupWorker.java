@@ -2,6 +2,7 @@ package dev.fenceline.ledger;
 
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -199,10 +201,28 @@ final class GroupWorker {
   LedgerStatus readStatus() throws IOException {
     LedgerStatus.Builder status =
         ledger.getDurableState().getStatus().toBuilder()
-            .setStreamError(streamError)
+            .setStreamError(streamError.isEmpty() ? describeStall() : streamError)
             .setIsPositionUnverified(!isVerified);
     Evidence currentEvidence = evidence;
     return (currentEvidence == null ? status : status.setEvidence(currentEvidence)).build();
+  }
+
+  /** Call it on the worker thread. */
+  LedgerMetrics.GroupSample readSample() throws IOException {
+    return new LedgerMetrics.GroupSample(
+        readStatus(), !streamError.isEmpty(), findDeliveryStatus().map(DeliveryStatus::lag));
+  }
+
+  private Optional<DeliveryStatus> findDeliveryStatus() {
+    return Optional.ofNullable(subscription).map(Subscription::getStatus);
+  }
+
+  private String describeStall() {
+    return findDeliveryStatus()
+        .flatMap(DeliveryStatus::stallCause)
+        .map(
+            cause -> "%s: group=%d: %s".formatted(DeliveryException.Code.UNAVAILABLE, group, cause))
+        .orElse("");
   }
 
   private void confirmOutages() throws IOException {

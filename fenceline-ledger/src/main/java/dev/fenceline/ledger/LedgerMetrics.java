@@ -1,106 +1,67 @@
 package dev.fenceline.ledger;
 
-import com.sun.net.httpserver.HttpServer;
-import dev.fenceline.protocol.Limits;
+import dev.fenceline.monitoring.MonitoringServer;
+import dev.fenceline.monitoring.Scrape;
 import dev.fenceline.protocol.wire.LedgerStatus;
-import io.prometheus.metrics.exporter.httpserver.HealthyHandler;
-import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
-import io.prometheus.metrics.model.registry.MultiCollector;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.io.IOException;
-import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Serves a shard's Prometheus metrics, with one series for each group. */
-final class LedgerMetrics {
-  private static final String PREFIX = "fenceline_ledger_";
-  private static final long STATUS_TIMEOUT_SECONDS = 5;
+/** Converts the state of a shard's groups to Prometheus metrics and to its readiness. */
+final class LedgerMetrics
+    implements MonitoringServer.Reporter<Map<Integer, LedgerMetrics.GroupSample>> {
+  /**
+   * One group's state.
+   *
+   * @param isStopped false for a stall, which has a stream error too but ends by itself
+   * @param lag empty between two subscriptions
+   */
+  record GroupSample(LedgerStatus status, boolean isStopped, Optional<Duration> lag) {}
 
-  private final Map<Integer, LedgerStatus> statuses;
-
-  private LedgerMetrics(Map<Integer, LedgerStatus> statuses) {
-    this.statuses = statuses;
-  }
-
-  static HttpServer startServer(
-      InetSocketAddress address,
-      Supplier<CompletableFuture<Map<Integer, LedgerStatus>>> statusSource)
-      throws IOException {
-    PrometheusRegistry registry = new PrometheusRegistry();
-    MultiCollector collector =
-        () ->
-            new LedgerMetrics(
-                    statusSource.get().orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS).join())
-                .collectMetrics();
-    registry.register(collector);
-    try {
-      HttpServer http = HttpServer.create(address, Limits.METRICS_BACKLOG);
-      http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-      http.createContext("/metrics", new MetricsHandler(registry));
-      http.createContext("/-/healthy", new HealthyHandler());
-      http.start();
-      return http;
-    } catch (IOException exception) {
-      throw new IOException(
-          "cannot serve metrics on " + address + ": " + exception.getMessage(), exception);
+  /** Fails the scrape if a worker is blocked, so that the shard counts as down. */
+  @Override
+  public MetricSnapshots collectMetrics(@Nullable Map<Integer, GroupSample> samples) {
+    if (samples == null) {
+      throw new IllegalStateException("a worker of the shard has not reported its status in time");
     }
+    Scrape scrape = new Scrape("fenceline_ledger_");
+    samples.forEach((group, sample) -> addGroup(scrape, group, sample));
+    return scrape.collectSnapshots().build();
   }
 
-  private MetricSnapshots collectMetrics() {
-    return MetricSnapshots.of(
-        createGauge("sequence", "The last applied block.", LedgerStatus::getSequence),
-        createGauge(
-            "outages", "Resources whose commands are refused.", LedgerStatus::getOutagesCount),
-        createGauge(
-            "stopped",
-            "1 if the stream is forked or refused.",
-            status -> status.getStreamError().isEmpty() ? 0 : 1),
-        createCounter("effects", "Applied effects.", LedgerStatus::getEffectCount),
-        createCounter(
-            "refused_commands",
-            "Commands refused in an outage.",
-            LedgerStatus::getRefusedCommandCount),
-        createCounter(
-            "violations", "Effects that failed a check.", LedgerStatus::getViolationCount));
+  @Override
+  public @Nullable String describeUnreadiness(Map<Integer, GroupSample> samples) {
+    return samples.values().stream()
+        .map(sample -> sample.status().getStreamError())
+        .filter(error -> !error.isEmpty())
+        .findFirst()
+        .orElse(null);
   }
 
-  private GaugeSnapshot createGauge(String name, String help, ToLongFunction<LedgerStatus> value) {
-    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
-    statuses.forEach(
-        (group, status) ->
-            gauge.dataPoint(
-                GaugeDataPointSnapshot.builder()
-                    .labels(createLabels(group))
-                    .value((double) value.applyAsLong(status))
-                    .build()));
-    return gauge.build();
-  }
-
-  private CounterSnapshot createCounter(
-      String name, String help, ToLongFunction<LedgerStatus> value) {
-    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
-    statuses.forEach(
-        (group, status) ->
-            counter.dataPoint(
-                CounterDataPointSnapshot.builder()
-                    .labels(createLabels(group))
-                    .value((double) value.applyAsLong(status))
-                    .build()));
-    return counter.build();
-  }
-
-  private static Labels createLabels(int group) {
-    return Labels.of("group", Integer.toString(group));
+  private static void addGroup(Scrape scrape, int group, GroupSample sample) {
+    LedgerStatus status = sample.status();
+    scrape.setLabels(Labels.of("group", Integer.toString(group)));
+    scrape.addGauge("sequence", "The last applied block.", status.getSequence());
+    scrape.addGauge("outages", "Resources whose commands are refused.", status.getOutagesCount());
+    scrape.addFlag("stopped", "1 if the stream is forked or refused.", sample.isStopped());
+    scrape.addFlag(
+        "stalled",
+        "1 if the stream reaches no quorum, stays behind, or shares its key with another process.",
+        !sample.isStopped() && !status.getStreamError().isEmpty());
+    sample
+        .lag()
+        .ifPresent(
+            lag ->
+                scrape.addGauge(
+                    "lag_seconds",
+                    "The time since the shard was last known to be current.",
+                    lag.toMillis() / 1e3));
+    scrape.addCounter("effects", "Applied effects.", status.getEffectCount());
+    scrape.addCounter(
+        "refused_commands", "Commands refused in an outage.", status.getRefusedCommandCount());
+    scrape.addCounter("violations", "Effects that failed a check.", status.getViolationCount());
   }
 }

@@ -1,11 +1,11 @@
 package dev.fenceline.ledger;
 
-import com.sun.net.httpserver.HttpServer;
+import dev.fenceline.ledger.LedgerMetrics.GroupSample;
+import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
-import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.transport.NettyNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,7 +28,7 @@ public final class LedgerService implements Closeable {
   private final ExecutorService snapshotWriter = createExecutor("ledger-snapshot");
   private final Map<Integer, GroupWorker> workers = new TreeMap<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private @Nullable HttpServer metricsServer;
+  private @Nullable MonitoringServer<?> metricsServer;
 
   private LedgerService(ClusterDirectory directory, Principal principal) {
     node = new NettyNode(directory, principal);
@@ -56,9 +56,10 @@ public final class LedgerService implements Closeable {
       ClusterConfig.Member member = directory.getConfig().getMember(principal);
       if (member.metricsPort() != 0) {
         service.metricsServer =
-            LedgerMetrics.startServer(
+            MonitoringServer.start(
                 NettyNode.getListenAddress(member.host(), member.metricsPort()),
-                service::readStatuses);
+                service::readSamples,
+                new LedgerMetrics());
       }
       service.node.listen();
       return service;
@@ -76,19 +77,19 @@ public final class LedgerService implements Closeable {
     return termination;
   }
 
-  private CompletableFuture<Map<Integer, LedgerStatus>> readStatuses() {
-    Map<Integer, LedgerStatus> statuses = Collections.synchronizedMap(new TreeMap<>());
-    CompletableFuture<Map<Integer, LedgerStatus>> result = new CompletableFuture<>();
+  private CompletableFuture<Map<Integer, GroupSample>> readSamples() {
+    Map<Integer, GroupSample> samples = Collections.synchronizedMap(new TreeMap<>());
+    CompletableFuture<Map<Integer, GroupSample>> result = new CompletableFuture<>();
     workers.forEach(
         (group, worker) ->
             worker.submitTask(
                 ledger -> {
-                  statuses.put(group, worker.readStatus());
-                  if (statuses.size() == workers.size()) {
-                    result.complete(statuses);
+                  samples.put(group, worker.readSample());
+                  if (samples.size() == workers.size()) {
+                    result.complete(samples);
                   }
                 }));
-    return workers.isEmpty() ? CompletableFuture.completedFuture(statuses) : result;
+    return workers.isEmpty() ? CompletableFuture.completedFuture(samples) : result;
   }
 
   @Override
@@ -97,7 +98,7 @@ public final class LedgerService implements Closeable {
       return;
     }
     if (metricsServer != null) {
-      metricsServer.stop(0);
+      metricsServer.close();
     }
     node.close();
     workers.values().forEach(GroupWorker::close);

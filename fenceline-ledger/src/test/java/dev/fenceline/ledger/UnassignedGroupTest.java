@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.client.ledger.NoExternalServiceException;
 import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -34,8 +35,20 @@ class UnassignedGroupTest {
 
   @Test
   void failsALookupAsUnavailableWhileNoShardHasTheGroup(@TempDir Path root) throws IOException {
+    assertThat(getLookupFailure(root, 2))
+        .hasMessage("no ledger shard in the cluster file consumes group=0")
+        .isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void refusesALookupInAClusterWithoutAShard(@TempDir Path root) throws IOException {
+    assertThat(getLookupFailure(root, 1)).isInstanceOf(NoExternalServiceException.class);
+  }
+
+  /** Looks up a command of group 0, after the first of {@code shardCount} shards is removed. */
+  private Throwable getLookupFailure(Path root, int shardCount) throws IOException {
     ClusterDirectory directory =
-        new ClusterGenerator(ClusterLayout.createLocal(1, 1, 2, 1, 25_900), Map.of())
+        new ClusterGenerator(ClusterLayout.createLocal(2, 1, 2, shardCount, 25_900), Map.of())
             .writeTo(root.resolve("cluster"));
     var members = new HashMap<>(directory.getConfig().members());
     members.remove(Principal.ofConsumer(0));
@@ -64,9 +77,7 @@ class UnassignedGroupTest {
             Principal.OPERATOR,
             Duration.ofMinutes(1),
             replicas)) {
-      assertThat(client.readCommandState(CRANE, decision, 1).exceptionNow())
-          .hasMessage("no ledger shard in the cluster file consumes group=0")
-          .isInstanceOf(IOException.class);
+      return client.readCommandState(CRANE, decision, 1).exceptionNow();
     }
   }
 

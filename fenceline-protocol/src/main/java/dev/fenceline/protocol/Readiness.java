@@ -1,5 +1,6 @@
 package dev.fenceline.protocol;
 
+import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.util.ArrayList;
@@ -21,25 +22,53 @@ public final class Readiness {
         && !status.getIsDiskNearlyFull();
   }
 
-  /** Returns whether enough of a group's {@code statuses} refuse new commits to fail a call. */
-  public static boolean isDiskFull(List<ReplicaStatus> statuses) {
-    return statuses.stream().filter(ReplicaStatus::getIsDiskNearlyFull).count()
-        >= Quorums.WEAK_QUORUM;
+  /**
+   * Returns whether full disks keep a group from committing, alone or together with other faults.
+   *
+   * @param statuses the answers of the {@code askedCount} replicas that were asked
+   */
+  public static boolean isDiskFull(List<ReplicaStatus> statuses, int askedCount) {
+    List<ReplicaStatus> full =
+        statuses.stream().filter(ReplicaStatus::getIsDiskNearlyFull).toList();
+    long faultCount = countNonVoting(statuses, askedCount);
+    return full.size() >= Quorums.WEAK_QUORUM
+        || (faultCount < Quorums.WEAK_QUORUM
+            && faultCount + full.stream().filter(Readiness::isVoting).count()
+                >= Quorums.WEAK_QUORUM);
   }
 
-  /** Lists the reasons for which 3 of a group's {@code statuses} say that it cannot commit. */
-  public static List<String> listAlarms(int group, List<ReplicaStatus> statuses) {
+  /**
+   * Lists the reasons for which a group cannot commit. A replica that was not asked counts as
+   * ready.
+   *
+   * @param statuses the answers of the {@code askedCount} replicas that were asked
+   */
+  public static List<String> listAlarms(int group, List<ReplicaStatus> statuses, int askedCount) {
     List<String> alarms = new ArrayList<>();
-    long stalledCount = statuses.stream().filter(ReplicaStatus::getIsStalled).count();
-    if (stalledCount >= Quorums.WEAK_QUORUM) {
+    long faultCount = countNonVoting(statuses, askedCount);
+    if (faultCount >= Quorums.WEAK_QUORUM) {
+      int silentCount = askedCount - statuses.size();
       alarms.add(
-          "group=%d has no working quorum (reported by %d replicas)"
-              .formatted(group, stalledCount));
+          "group=%d has no working quorum: %d replicas do not answer, and %d answer but do not vote"
+              .formatted(group, silentCount, faultCount - silentCount));
     }
-    if (isDiskFull(statuses)) {
+    if (isDiskFull(statuses, askedCount)) {
       alarms.add(
           "group=%d refuses new commits, because its disks are nearly full".formatted(group));
     }
     return alarms;
+  }
+
+  /** Returns the sequence that {@code consumer} has acknowledged, or 0. */
+  public static long getAcknowledgedSequence(ReplicaStatus status, Principal consumer) {
+    return status.getConsumersList().stream()
+        .filter(position -> position.getConsumer() == consumer.index())
+        .mapToLong(ConsumerPosition::getAcknowledgedSequence)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static long countNonVoting(List<ReplicaStatus> statuses, int askedCount) {
+    return askedCount - statuses.stream().filter(Readiness::isVoting).count();
   }
 }

@@ -1,6 +1,5 @@
 package dev.fenceline.transport;
 
-import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -133,18 +132,15 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
    * before {@link #start}.
    */
   public void addRetirementHandler(Consumer<ConfigException> handler) {
-    Membership membership = environment.membership();
-    ByteString ownKey = membership.getConfig().getPublicKey(context.principal);
-    membership.addListener(
-        config -> {
-          if (config.log().isRetired(ownKey)) {
-            String message =
-                config.members().containsKey(context.principal)
-                    ? "the key of " + context.principal + " is retired; start it with its new keys"
-                    : context.principal + " is revoked";
-            execute(() -> handler.accept(new ConfigException(message)));
-          }
-        });
+    environment
+        .membership()
+        .addListener(
+            config -> {
+              String message = context.describeRetirement();
+              if (message != null) {
+                execute(() -> handler.accept(new ConfigException(message)));
+              }
+            });
   }
 
   /** Creates the endpoint on the node's thread, and delivers all network events to it. */

@@ -1,5 +1,6 @@
 package dev.fenceline.transport;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -60,6 +61,7 @@ final class NodeContext {
   private final Keyring keyring;
   private final TlsContext tls;
   private final Membership membership;
+  private final ByteString ownKey;
   private final MembershipFiles files;
   private final Set<Session> sessions = new HashSet<>();
   private final Map<Principal, TimeSlice> timeSlices = new HashMap<>();
@@ -80,6 +82,7 @@ final class NodeContext {
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.membership = membership;
+    ownKey = membership.getConfig().getPublicKey(principal);
     loop = new NodeLoop(eventLoop);
     budget = new BufferBudget(principal);
     files = new MembershipFiles(directory, membership, loop);
@@ -103,6 +106,17 @@ final class NodeContext {
 
   Endpoint getEndpoint() {
     return Objects.requireNonNull(endpoint, "the node is not started");
+  }
+
+  /** Returns null unless a membership change has retired this node's key. */
+  @Nullable String describeRetirement() {
+    ClusterConfig config = membership.getConfig();
+    if (!config.log().isRetired(ownKey)) {
+      return null;
+    }
+    return config.members().containsKey(principal)
+        ? "the key of " + principal + " is retired; start it with its new keys"
+        : principal + " is revoked";
   }
 
   boolean hasEstablishedSession() {

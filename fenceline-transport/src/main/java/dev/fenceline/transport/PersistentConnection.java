@@ -4,6 +4,7 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class PersistentConnection extends AbstractConnection {
   private final Runnable onEnded;
   private @Nullable Session dialedSession;
   private Scheduler.@Nullable Timer redialTimer;
+  private @Nullable String failureCause;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long attachedAtNanos;
   private boolean isResolving;
@@ -44,6 +46,13 @@ final class PersistentConnection extends AbstractConnection {
     isGroupPeer = context.isGroupPeer(peer) && !context.isAuxiliary;
     isArbiter = isGroupPeer && context.principal.index() < peer.index();
     context.loop.execute(this::resolveAddress);
+  }
+
+  @Override
+  public @Nullable String getFailureCause() {
+    return failureCause == null
+        ? null
+        : Objects.requireNonNullElse(context.describeRetirement(), failureCause);
   }
 
   @Override
@@ -91,6 +100,7 @@ final class PersistentConnection extends AbstractConnection {
       session.setReadsPerIteration(GROUP_PEER_READS_PER_ITERATION);
     }
     attachedAtNanos = System.nanoTime();
+    failureCause = null;
     attachSession(session);
   }
 
@@ -109,6 +119,7 @@ final class PersistentConnection extends AbstractConnection {
     } else {
       return;
     }
+    failureCause = FailureCauses.describeClosure(session, session.equals(getSession()));
     context.logClosure(peer.toString(), session);
     scheduleRedial();
   }
@@ -136,6 +147,7 @@ final class PersistentConnection extends AbstractConnection {
     wasDialAuthenticated = false;
     dialedSession = address == null ? null : context.connect(address, this);
     if (dialedSession == null) {
+      failureCause = address == null ? FailureCauses.UNRESOLVED : FailureCauses.NO_SOCKET;
       scheduleRedial();
     } else if (context.isAuxiliary) {
       dialedSession.markAuxiliary();

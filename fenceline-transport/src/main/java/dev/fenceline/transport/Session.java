@@ -13,7 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -302,7 +302,7 @@ final class Session extends ByteToMessageDecoder {
 
   void onTick() {
     if (++ticksSinceRead >= (peerSignature != null ? READ_TIMEOUT_TICKS : SETUP_TIMEOUT_TICKS)) {
-      closeWithFailure(new IOException("read timeout"));
+      closeWithFailure(new SocketTimeoutException("read timeout"));
     } else if (peerSignature != null && ++ticksSinceWrite >= KEEPALIVE_TICKS && isWritable()) {
       enqueueBytes(KEEPALIVE);
     }

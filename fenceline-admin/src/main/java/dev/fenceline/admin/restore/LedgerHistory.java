@@ -108,7 +108,8 @@ final class LedgerHistory {
     }
     String streamError = status.getStreamError();
     if (!streamError.isEmpty()
-        && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())) {
+        && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())
+        && !streamError.startsWith(DeliveryException.Code.UNAVAILABLE.name())) {
       throw new IOException("its delivery has stopped with " + streamError);
     }
     if (status.getIsPositionUnverified() && !isDeclaredCurrent(status, head)) {

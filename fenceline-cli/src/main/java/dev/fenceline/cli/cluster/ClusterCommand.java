@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       StartCommand.class,
       StopCommand.class,
       StatusCommand.class,
+      HealthCommand.class,
       ReplaceHostCommand.class
     })
 public final class ClusterCommand {}

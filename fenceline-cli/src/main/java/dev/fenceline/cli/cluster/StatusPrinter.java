@@ -27,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,24 +124,23 @@ final class StatusPrinter {
 
   /** A host may see only its own replica of a group, so each alarm says how many report it. */
   private List<String> listGroupAlarms() {
-    Map<Integer, List<ReplicaStatus>> statusesByGroup = new TreeMap<>();
-    for (ReplicaReport report : reports) {
-      report
-          .status()
-          .ifPresent(
-              statusesByGroup.computeIfAbsent(report.replica().group(), _ -> new ArrayList<>())
-                  ::add);
-    }
+    Map<Integer, List<ReplicaReport>> reportsByGroup =
+        reports.stream()
+            .collect(
+                Collectors.groupingBy(
+                    report -> report.replica().group(), TreeMap::new, Collectors.toList()));
     List<String> alarms = new ArrayList<>();
-    statusesByGroup.forEach(
-        (group, statuses) -> {
+    reportsByGroup.forEach(
+        (group, groupReports) -> {
+          List<ReplicaStatus> statuses =
+              groupReports.stream().flatMap(report -> report.status().stream()).toList();
           long pendingCount = statuses.stream().filter(ReplicaStatus::hasPendingRestore).count();
           if (pendingCount > 0) {
             alarms.add(
                 "%s (reported by %d replicas)"
                     .formatted(Restores.describeSuspension(group), pendingCount));
           }
-          alarms.addAll(Readiness.listAlarms(group, statuses));
+          alarms.addAll(Readiness.listAlarms(group, statuses, groupReports.size()));
         });
     return alarms;
   }

@@ -13,6 +13,9 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Refusal;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.testkit.fixture.SampleBranch;
 import dev.fenceline.testkit.fixture.SigningGroup;
 import dev.fenceline.testkit.fixture.StreamSource;
@@ -24,10 +27,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +46,7 @@ final class EffectStreamIT {
 
   private final Deque<AutoCloseable> closeables = new ArrayDeque<>();
   private ClusterDirectory directory;
+  private final List<StreamSource> sources = new ArrayList<>();
   private SigningGroup group;
   private GatewayCaller caller;
 
@@ -64,7 +71,7 @@ final class EffectStreamIT {
     for (Principal replica : directory.getConfig().getPrincipals(Principal.Role.REPLICA)) {
       var node = new NettyNode(directory, replica);
       closeables.push(node);
-      node.start(environment -> new StreamSource(environment.scheduler(), group));
+      sources.add(node.start(environment -> new StreamSource(environment.scheduler(), group)));
       node.listen();
     }
     caller =
@@ -84,8 +91,48 @@ final class EffectStreamIT {
   void resumesACursorWithoutAHashAndRefusesOneOfAnotherHistory() throws IOException {
     appendBlocks(3, 1);
     assertThat(readFirstData("0:2")).contains("\"sequence\":3");
-    assertThat(readFirstData("0:4")).contains("409", "POSITION_BEYOND_HEAD");
-    assertThat(readFirstData("0:2:0:" + "0".repeat(64))).contains("409", "HISTORY_MISMATCH");
+    assertRefusal("0:4", 409, "POSITION_BEYOND_HEAD");
+    assertRefusal("0:2:0:" + "0".repeat(64), 409, "HISTORY_MISMATCH");
+  }
+
+  @Test
+  void refusesAPrunedCursorWithItsOwnStatus() throws IOException {
+    appendBlocks(3, 1);
+    Refusal refusal = Refusal.newBuilder().setCode(ErrorCode.DATE_OUT_OF_RETENTION).build();
+    for (StreamSource source : sources) {
+      source.setPageFilter(page -> page.toBuilder().setRefusal(refusal).build());
+    }
+    assertRefusal("start", 410, "DATE_OUT_OF_RETENTION");
+  }
+
+  @Test
+  void startsNowAfterTheBlockThatAppliesAQueuedCommit() throws IOException {
+    appendBlocks(1, 1);
+    for (StreamSource source : sources) {
+      var reportCount = new AtomicInteger();
+      source.setStatusFilter(status -> reportQueuedCommit(status, reportCount.incrementAndGet()));
+    }
+    try (Stream<String> lines = caller.openStream(ROUTE + "now")) {
+      assertThat(lines.filter(line -> line.startsWith("id: ")).findFirst().orElseThrow())
+          .startsWith("id: 0:2:");
+    }
+  }
+
+  /** Block 2 applies the commit, once a replica has been asked twice. */
+  private synchronized void reportQueuedCommit(ReplicaStatus.Builder status, int reportCount) {
+    if (status.getExecutedSequence() == 1) {
+      status.getSettlementBuilder().setTimestamp(1).setOldestUnsettledTimestamp(1);
+    }
+    if (reportCount == 2 && group.getHeadSequence() == 1) {
+      group.appendBlock();
+    }
+  }
+
+  private void assertRefusal(String cursor, int expectedStatus, String expectedCode)
+      throws IOException {
+    JsonNode problem = caller.getJson(ROUTE + cursor, expectedStatus);
+    assertThat(problem.get("code").asText()).isEqualTo(expectedCode);
+    assertThat(problem.get("retryable").asBoolean()).isFalse();
   }
 
   @Test

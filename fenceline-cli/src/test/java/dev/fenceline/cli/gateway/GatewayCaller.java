@@ -25,7 +25,11 @@ public record GatewayCaller(String url, String token) {
   }
 
   public JsonNode getJson(String path) throws IOException {
-    return readResponse(openConnection(path), 200);
+    return getJson(path, 200);
+  }
+
+  JsonNode getJson(String path, int expectedStatus) throws IOException {
+    return readResponse(openConnection(path), expectedStatus);
   }
 
   /** Returns the body of a successful response. */

@@ -201,13 +201,14 @@ class RecoveryIT {
     Principal replica = REPLICAS.get(6);
     assertThat(getPage(replica, "/readyz").statusCode()).isEqualTo(200);
     assertThat(getPage(replica, "/metrics").body())
-        .contains("fenceline_active{group=\"0\",index=\"6\"} 1.0", "fenceline_log_syncs_total");
+        .containsPattern("fenceline_active\\{cluster_id=\"\\w+\",group=\"0\",index=\"6\"} 1\\.0")
+        .contains("fenceline_log_syncs_total");
     cluster.kill(REPLICAS.subList(3, 7));
     await()
         .atMost(CommitLoad.TIMEOUT)
         .until(() -> getPage(REPLICAS.getFirst(), "/readyz").body().contains("a commit needs 4"));
     assertThat(getPage(REPLICAS.getFirst(), "/metrics").body())
-        .contains("fenceline_active{group=\"0\",index=\"0\"} 0.0");
+        .containsPattern("fenceline_active\\{cluster_id=\"\\w+\",group=\"0\",index=\"0\"} 0\\.0");
     cluster.startMember(replica);
     await()
         .atMost(CommitLoad.TIMEOUT)

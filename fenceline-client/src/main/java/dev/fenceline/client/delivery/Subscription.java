@@ -10,7 +10,7 @@ public interface Subscription {
   /**
    * Completes after {@link #cancel} or {@link EffectConsumer#close}, or fails with {@link
    * DeliveryException}. By then the handler has returned, and is never called again. An unreachable
-   * group does not end a subscription.
+   * group does not end a subscription; {@link #getStatus} reports it.
    */
   CompletableFuture<Void> getTermination();
 
@@ -23,6 +23,18 @@ public interface Subscription {
    * outdated.
    */
   CompletableFuture<Long> getVerifiedRestartEpoch();
+
+  /**
+   * Completes once the group has shown that it can continue from the start position. It fails if
+   * the subscription ends first, as it does for a pruned position or one of another history.
+   */
+  CompletableFuture<Void> getStartConfirmation();
+
+  /**
+   * Tells an idle group from a stalled delivery, which it reports after 5 s. After the termination,
+   * only the lag changes.
+   */
+  DeliveryStatus getStatus();
 
   /** Ends the subscription once a running handler call has returned. */
   void cancel();

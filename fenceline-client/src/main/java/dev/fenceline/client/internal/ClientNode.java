@@ -17,6 +17,7 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.client.internal.call.GroupOutages;
 import dev.fenceline.client.internal.call.Listeners;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.decision.BranchEncoder;
@@ -61,12 +62,13 @@ public final class ClientNode implements ClientEndpoint {
   public ClientNode(
       Environment environment, ClientOptions options, Consumer<Fork> onFork, Runnable onClose) {
     var ticker = new Ticker(environment.scheduler());
+    var outages = new GroupOutages(environment);
     this.environment = environment;
     this.options = options;
-    this.dispatcher = new Dispatcher(environment.scheduler(), ticker, options);
+    this.dispatcher = new Dispatcher(environment.scheduler(), ticker, outages, options);
     Consumer<Fork> reportEvidence =
         fork -> Listeners.notifyListener(() -> options.evidenceListener().accept(fork.evidence()));
-    this.sessions = new GroupSessions(environment, ticker, onFork.andThen(reportEvidence));
+    this.sessions = new GroupSessions(environment, ticker, outages, onFork.andThen(reportEvidence));
     this.encoder =
         new BranchEncoder(environment.membership(), environment.keyring().getPrincipal());
     this.coordinator =

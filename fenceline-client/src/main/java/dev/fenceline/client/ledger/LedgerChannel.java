@@ -61,7 +61,7 @@ final class LedgerChannel implements Endpoint {
                                 .formatted(
                                     shard,
                                     timeout.toMillis(),
-                                    refusalMessages.getOrDefault(requestId, "")))));
+                                    describeDelay(connection, requestId)))));
     var unused =
         reply.whenComplete(
             (result, failure) -> {
@@ -69,6 +69,11 @@ final class LedgerChannel implements Endpoint {
               requests.remove(requestId);
               refusalMessages.remove(requestId);
             });
+  }
+
+  private String describeDelay(Connection connection, long requestId) {
+    String cause = connection.getFailureCause();
+    return cause == null ? refusalMessages.getOrDefault(requestId, "") : ": " + cause;
   }
 
   void failRequests() {

@@ -182,6 +182,9 @@ public final class LedgerClient implements AutoCloseable {
               List<Applied> results = AppliedParts.getCompleteResults(group, answer);
               if (results.stream()
                   .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))) {
+                if (getConfig().listLedgerShards().isEmpty()) {
+                  return CompletableFuture.failedFuture(new NoExternalServiceException());
+                }
                 if (!isConsumed(group)) {
                   // The group may be moving to another shard.
                   return CompletableFuture.failedFuture(

@@ -40,6 +40,7 @@ final class Acknowledger {
 
   private long durableSequence;
   private long durableEpoch;
+  private long sentSequence;
   private long confirmedSequence;
   private boolean hasConfirmation;
 
@@ -64,6 +65,11 @@ final class Acknowledger {
     // An earlier process may have stopped before it acknowledged its last blocks.
     this.significantSequence = startSequence;
     this.nextSendTimeMs = context.getTimeMs() + Math.floorMod(nonce, INTERVAL_MS);
+  }
+
+  /** Returns the sequence of the last acknowledgement that was sent, or 0. */
+  long getSentSequence() {
+    return sentSequence;
   }
 
   void onBlock(StreamBlock block) {
@@ -134,6 +140,7 @@ final class Acknowledger {
             .build();
     Batches.Signed signed =
         Batches.signBatch(context.environment().keyring(), group, List.of(request), nonce);
+    sentSequence = durableSequence;
     pendingDigests.put(durableSequence, signed.digest());
     if (pendingDigests.size() > MAX_PENDING_BATCHES) {
       pendingDigests.pollFirstEntry();

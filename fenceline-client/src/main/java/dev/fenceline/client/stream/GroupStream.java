@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -199,6 +200,9 @@ public final class GroupStream {
     }
     requestPage();
     updateAcknowledgement();
+    if (!isClosing && !isClosed) {
+      listener.onTick(getHead().getSequence(), position.sequence());
+    }
   }
 
   void onConnected(int replicaIndex) {
@@ -456,6 +460,9 @@ public final class GroupStream {
   private final class HeadListener implements HeadTracker.Listener {
     @Override
     public void onActiveStatus(int replicaIndex, ReplicaStatus status, Position head) {
+      if (Readiness.isVoting(status)) {
+        listener.onVotingReplica(replicaIndex);
+      }
       if (positionCheck.isSuspended(getHead()) || isLost(head.getEpoch(), head.getSequence())) {
         return;
       }
@@ -469,6 +476,12 @@ public final class GroupStream {
       if (!wasReady && positionCheck.isReady()) {
         listener.onPositionVerified(Restores.getRestartEpoch(getHead()));
         requestPage();
+      }
+      if (mayAcknowledge()) {
+        listener.onPositionConfirmed();
+      }
+      if (positionCheck.checkForeignAcknowledgement(acknowledger.getSentSequence())) {
+        listener.onForeignAcknowledgement();
       }
     }
 

@@ -5,6 +5,7 @@ import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.DeliveryHandler;
+import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.protocol.runtime.Environment;
@@ -40,6 +41,8 @@ final class GroupSubscription implements Subscription, StreamListener {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final CompletableFuture<Long> verifiedRestartEpoch = new CompletableFuture<>();
   private final CompletableFuture<Void> streamClosure = new CompletableFuture<>();
+  private final CompletableFuture<Void> startConfirmation = new CompletableFuture<>();
+  private final StallDetector stalls;
   private volatile Position position;
 
   /** The last position that the handler has been given. */
@@ -66,6 +69,7 @@ final class GroupSubscription implements Subscription, StreamListener {
     this.streams = streams;
     this.mode = mode;
     this.repeatFilter = new RepeatFilter(environment.membership(), environment.keyring(), position);
+    this.stalls = new StallDetector(environment, position.getGroup());
     this.executor = executor;
     this.position = position;
     this.offeredPosition = position;
@@ -138,6 +142,44 @@ final class GroupSubscription implements Subscription, StreamListener {
   }
 
   @Override
+  public CompletableFuture<Void> getStartConfirmation() {
+    return startConfirmation.copy();
+  }
+
+  @Override
+  public void onPositionConfirmed() {
+    if (!repeatFilter.isRebasing()) {
+      startConfirmation.complete(null);
+    }
+  }
+
+  @Override
+  public DeliveryStatus getStatus() {
+    return stalls.getStatus();
+  }
+
+  @Override
+  public void onVotingReplica(int replicaIndex) {
+    stalls.recordVotingReplica(replicaIndex);
+  }
+
+  @Override
+  public void onForeignAcknowledgement() {
+    stalls.recordSecondProcess();
+  }
+
+  @Override
+  public void onTick(long headSequence, long sequence) {
+    QueuedDelivery next;
+    synchronized (this) {
+      next = queue.peek();
+    }
+    long handledSequence =
+        next == null ? sequence : next.delivery().blocks().get(0).getSequence() - 1;
+    stalls.checkProgress(headSequence, sequence, handledSequence);
+  }
+
+  @Override
   public void cancel() {
     endSubscription(null);
   }
@@ -161,6 +203,7 @@ final class GroupSubscription implements Subscription, StreamListener {
       endSubscription(divergence);
       return;
     }
+    onPositionConfirmed();
     List<QueuedDelivery> deliveries = splitBlocks(marked, repeatFilter.getPosition());
     synchronized (this) {
       if (isEnded) {
@@ -244,7 +287,9 @@ final class GroupSubscription implements Subscription, StreamListener {
                 stream.closeAfterAcknowledgement().thenRun(() -> streamClosure.complete(null));
           }
         });
-    verifiedRestartEpoch.completeExceptionally(cause == null ? createEndFailure() : cause);
+    DeliveryException end = cause == null ? createEndFailure() : cause;
+    verifiedRestartEpoch.completeExceptionally(end);
+    startConfirmation.completeExceptionally(end);
     if (cause == null) {
       termination.complete(null);
     } else {

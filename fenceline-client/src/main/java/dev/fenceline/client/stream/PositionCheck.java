@@ -5,9 +5,9 @@ import dev.fenceline.client.delivery.DeliveryException.Code;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
@@ -40,6 +40,9 @@ final class PositionCheck {
   private boolean isAcknowledgementPending;
   private long replayEndSequence;
 
+  /** The start position, or the last acknowledgement of another process. */
+  private long explainedSequence;
+
   /** Each replica's latest report of the sequence that this consumer has acknowledged. */
   private final Map<Integer, Long> acknowledgedSequences = new TreeMap<>();
 
@@ -49,8 +52,8 @@ final class PositionCheck {
     this.position = position;
     this.newestHead = Position.createStart(position.getGroup());
     this.polledSequence = position.getSequence();
-    this.isAcknowledgementPending =
-        mode.isSubscription() && principal.role() == Principal.Role.CONSUMER;
+    this.explainedSequence = position.getSequence();
+    this.isAcknowledgementPending = isRegisteredSubscription();
   }
 
   Position getPosition() {
@@ -138,27 +141,43 @@ final class PositionCheck {
           "the position has sequence=%d, but the group's head is sequence=%d"
               .formatted(polledSequence, newestHead.getSequence()));
     }
-    if (isAcknowledgementPending) {
-      checkAcknowledgement(replicaIndex, status);
+    if (isRegisteredSubscription()) {
+      acknowledgedSequences.put(replicaIndex, Readiness.getAcknowledgedSequence(status, principal));
     }
+    if (isAcknowledgementPending) {
+      checkAcknowledgements();
+    }
+  }
+
+  /**
+   * Returns true once for each acknowledgement that 3 replicas report, and that is after both the
+   * start position and {@code sentSequence}. Only another process can have sent it.
+   */
+  boolean checkForeignAcknowledgement(long sentSequence) {
+    List<Long> later = listAcknowledgementsAfter(Math.max(explainedSequence, sentSequence));
+    if (later.size() < Quorums.WEAK_QUORUM) {
+      return false;
+    }
+    explainedSequence = Collections.min(later);
+    return true;
+  }
+
+  private boolean isRegisteredSubscription() {
+    return mode.isSubscription() && principal.role() == Principal.Role.CONSUMER;
+  }
+
+  private List<Long> listAcknowledgementsAfter(long sequence) {
+    return acknowledgedSequences.values().stream()
+        .filter(acknowledged -> acknowledged > Math.max(sequence, replayEndSequence))
+        .toList();
   }
 
   private boolean hasHonestAnswer() {
     return answeredReplicas.cardinality() >= Quorums.WEAK_QUORUM;
   }
 
-  private void checkAcknowledgement(int replicaIndex, ReplicaStatus status) {
-    acknowledgedSequences.put(
-        replicaIndex,
-        status.getConsumersList().stream()
-            .filter(consumer -> consumer.getConsumer() == principal.index())
-            .mapToLong(ConsumerPosition::getAcknowledgedSequence)
-            .findFirst()
-            .orElse(0));
-    List<Long> later =
-        acknowledgedSequences.values().stream()
-            .filter(sequence -> sequence > Math.max(position.getSequence(), replayEndSequence))
-            .toList();
+  private void checkAcknowledgements() {
+    List<Long> later = listAcknowledgementsAfter(position.getSequence());
     if (later.size() >= Quorums.WEAK_QUORUM) {
       throw createFailure(
           Code.POSITION_ACKNOWLEDGED,

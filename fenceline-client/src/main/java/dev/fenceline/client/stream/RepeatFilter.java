@@ -45,6 +45,10 @@ final class RepeatFilter {
     return marked;
   }
 
+  boolean isRebasing() {
+    return rebase != null;
+  }
+
   Position getPosition() {
     return position;
   }

@@ -17,6 +17,18 @@ public interface StreamListener {
    */
   default void onPositionVerified(long restartEpoch) {}
 
+  /** Reports, maybe repeatedly, that the position is in the history of the group's head. */
+  default void onPositionConfirmed() {}
+
+  /** Reports a replica's answer that it votes together with a quorum. */
+  default void onVotingReplica(int replicaIndex) {}
+
+  /** Reports an acknowledgement of this consumer that this stream has not sent. */
+  default void onForeignAcknowledgement() {}
+
+  /** Reports the proven head and the stream's position periodically, also without a quorum. */
+  default void onTick(long headSequence, long sequence) {}
+
   /** Reports the highest proven sequence, each time that 5 replicas have answered a poll. */
   default void onHead(long headSequence) {}
 

@@ -3,8 +3,8 @@ package dev.fenceline.gateway.effects;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.client.internal.NettyClients;
-import dev.fenceline.gateway.http.EventStream;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
@@ -22,12 +22,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The route {@code /v1/effects}: a terminal's committed effects as server-sent events. */
 public final class EffectRoutes implements AutoCloseable {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
+
+  /** After this time the stream begins anyway, so that one group cannot withhold the others. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
 
   private final Supplier<ClusterDirectory> directory;
   private final Principal coordinator;
@@ -70,41 +74,82 @@ public final class EffectRoutes implements AutoCloseable {
             request.getHeader("Last-Event-ID"), query.getText("cursor", "now"));
     List<Integer> groups = getGroups(terminal);
     Optional<List<Position>> positions = Cursor.parseCursor(cursor, groups);
+    checkGroupGrants(terminal, groups);
     StreamSlots.Slot slot = slots.acquireSlot();
-    return CompletableFuture.completedFuture(
-        new Response.Events(
-            output ->
-                Thread.ofVirtual()
-                    .start(() -> runSubscription(terminal, positions, slot, output))));
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    Thread.ofVirtual().start(() -> runSubscription(terminal, positions, slot, response));
+    return response;
   }
 
   /**
    * Opens the consumer from the current configuration, so that it finds members that have moved.
+   * The response begins once the groups have accepted the cursor, so a refusal has its own status.
    */
   private void runSubscription(
       String terminal,
-      Optional<List<Position>> positions,
+      Optional<List<Position>> cursor,
       StreamSlots.Slot slot,
-      EventStream output) {
-    var subscription = new EffectSubscription(terminal, output);
-    slot.subscription = subscription;
+      CompletableFuture<Response> response) {
     try (EffectConsumer consumer =
         NettyClients.openConsumer(
             directory.get(), coordinator, fork -> evidenceListener.accept(fork.evidence()))) {
-      subscription.streamEffects(
-          consumer, positions.orElseGet(() -> readHeads(consumer, terminal)));
+      try {
+        List<Position> positions = cursor.orElseGet(() -> readHeads(consumer, terminal));
+        List<Subscription> groups =
+            positions.stream().map(start -> subscribeToGroup(consumer, start, slot)).toList();
+        awaitConfirmations(groups);
+        response.complete(
+            new Response.Events(
+                output -> {
+                  var stream = new EffectSubscription(terminal, output);
+                  stream.setStartPositions(positions);
+                  slot.subscription.complete(stream);
+                }));
+        slot.subscription.join().streamEffects(groups);
+      } catch (RuntimeException exception) {
+        // Closing the consumer waits for its handler, which may wait for the response.
+        slot.subscription.completeExceptionally(exception);
+        throw exception;
+      }
     } catch (RuntimeException exception) {
-      output.closeWithProblem(createProblem(exception));
+      Problem problem = createProblem(exception);
+      response.completeExceptionally(problem);
+      var _ = slot.subscription.thenAccept(stream -> stream.closeWithProblem(problem));
     } finally {
       slots.releaseSlot(slot);
     }
   }
 
+  private static Subscription subscribeToGroup(
+      EffectConsumer consumer, Position start, StreamSlots.Slot slot) {
+    return consumer.subscribe(
+        start,
+        delivery -> {
+          // Blocks that repeat a restored group's lost ones have no event, and precede the
+          // confirmation.
+          if (!delivery.position().equals(start)) {
+            slot.subscription.join().sendDelivery(delivery);
+          }
+        });
+  }
+
+  /** Throws the first failure of any group. */
+  private static void awaitConfirmations(List<Subscription> groups) {
+    List<CompletableFuture<Void>> confirmations =
+        groups.stream().map(Subscription::getStartConfirmation).toList();
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(confirmations.toArray(CompletableFuture<?>[]::new));
+    for (CompletableFuture<Void> confirmation : confirmations) {
+      var _ =
+          confirmation.handle(
+              (_, failure) -> failure != null && all.completeExceptionally(failure));
+    }
+    all.completeOnTimeout(null, CONFIRMATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
   private List<Position> readHeads(EffectConsumer consumer, String terminal) {
     List<CompletableFuture<Position>> heads =
-        getGroups(terminal).stream()
-            .map(group -> consumer.readCertifiedHead(group, HEAD_TIMEOUT))
-            .toList();
+        getGroups(terminal).stream().map(group -> consumer.readHead(group, HEAD_TIMEOUT)).toList();
     return heads.stream().map(CompletableFuture::join).toList();
   }
 
@@ -135,5 +180,16 @@ public final class EffectRoutes implements AutoCloseable {
     Set<Integer> groups = new TreeSet<>(assignment.groups());
     groups.addAll(assignment.zoneOverrides().values());
     return List.copyOf(groups);
+  }
+
+  private void checkGroupGrants(String terminal, List<Integer> groups) {
+    for (int group : groups) {
+      if (!directory.get().getConfig().isGrantedGroup(coordinator, group)) {
+        throw Problem.fromCode(
+            "PERMISSION_DENIED",
+            "%s lacks a grant for a terminal that shares group=%d with %s"
+                .formatted(coordinator, group, Names.quote(terminal)));
+      }
+    }
   }
 }

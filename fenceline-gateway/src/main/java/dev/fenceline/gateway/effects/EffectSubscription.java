@@ -1,29 +1,35 @@
 package dev.fenceline.gateway.effects;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.delivery.Delivery;
-import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.gateway.api.ResultJson;
 import dev.fenceline.gateway.http.EventStream;
+import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one terminal's committed effects to one HTTP client. */
 final class EffectSubscription {
-  private static final Duration POSITION_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
 
   /** A block's JSON can be hundreds of times its encoding, so it leaves in pieces of this size. */
   private static final int FLUSH_BYTES = 64 << 10;
@@ -37,6 +43,9 @@ final class EffectSubscription {
   /** For each group, the last block that needs no further event. Guarded by this. */
   private final Map<Integer, Position> positions = new TreeMap<>();
 
+  /** The groups whose last event was {@code stalled}. Guarded by this. */
+  private final Set<Integer> stalledGroups = new HashSet<>();
+
   private record PendingWrite(long startNanos, CompletableFuture<Void> completion) {}
 
   private volatile @Nullable PendingWrite pendingWrite;
@@ -48,22 +57,27 @@ final class EffectSubscription {
     output.addCloseListener(this::onConnectionClosed);
   }
 
-  /** Blocks until the connection closes. Throws {@link CompletionException} if delivery fails. */
-  void streamEffects(EffectConsumer consumer, List<Position> startPositions) {
+  /** Queues the first event. Call it before any delivery. */
+  synchronized void setStartPositions(List<Position> startPositions) {
     startPositions.forEach(position -> positions.put(position.getGroup(), position));
-    sendPosition();
-    for (Position position : startPositions) {
-      var _ =
-          consumer
-              .subscribe(position, this::sendDelivery)
-              .getTermination()
-              .whenComplete((_, failure) -> endSubscription(failure));
+    addEvent("position", Json.MAPPER.createObjectNode());
+  }
+
+  /** Blocks until the connection closes. Throws {@link CompletionException} if delivery fails. */
+  void streamEffects(List<Subscription> groups) {
+    for (Subscription group : groups) {
+      var _ = group.getTermination().whenComplete((_, failure) -> endSubscription(failure));
     }
-    while (!termination
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, POSITION_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-        .join()) {
-      sendPosition();
+    Thread streamThread = Thread.currentThread();
+    var _ = termination.whenComplete((_, _) -> LockSupport.unpark(streamThread));
+    long heartbeatNanos = System.nanoTime();
+    while (!termination.isDone()) {
+      boolean isHeartbeatDue = System.nanoTime() - heartbeatNanos >= HEARTBEAT_INTERVAL.toNanos();
+      if (isHeartbeatDue) {
+        heartbeatNanos = System.nanoTime();
+      }
+      sendStatus(groups, isHeartbeatDue);
+      LockSupport.parkNanos(STATUS_INTERVAL.toNanos());
     }
     // Another group's event must be complete before the caller sends an error.
     synchronized (this) {
@@ -78,6 +92,10 @@ final class EffectSubscription {
     }
     PendingWrite write = pendingWrite;
     return Duration.ofNanos(write == null ? 0 : System.nanoTime() - write.startNanos());
+  }
+
+  void closeWithProblem(Problem problem) {
+    output.closeWithProblem(problem);
   }
 
   /** Closes the connection without a further event. */
@@ -103,14 +121,39 @@ final class EffectSubscription {
     }
   }
 
-  /** Also keeps the connection alive, and advances the cursor past other terminals' blocks. */
-  private synchronized void sendPosition() {
-    if (termination.isDone()) {
-      return;
+  /**
+   * Reports each group that has stalled or resumed. A heartbeat keeps the connection alive, and
+   * advances the cursor past other terminals' blocks. It is a {@code position} only without a
+   * stall.
+   */
+  private synchronized void sendStatus(List<Subscription> groups, boolean isHeartbeatDue) {
+    for (Subscription subscription : groups) {
+      if (termination.isDone()) {
+        return;
+      }
+      int group = subscription.getPosition().getGroup();
+      DeliveryStatus status = subscription.getStatus();
+      ObjectNode data = Json.MAPPER.createObjectNode().put("group", group);
+      if (status.stallCause().isEmpty()) {
+        if (stalledGroups.remove(group)) {
+          addEvent("resumed", data);
+        }
+      } else if (stalledGroups.add(group) || isHeartbeatDue) {
+        data.put("lag_ms", status.lag().toMillis())
+            .put("detail", status.stallCause().orElseThrow());
+        addEvent("stalled", data);
+      }
     }
-    output.addEvent(
-        "position", Cursor.formatCursor(positions.values()), Json.MAPPER.createObjectNode());
-    writeEvents();
+    if (isHeartbeatDue && stalledGroups.isEmpty()) {
+      addEvent("position", Json.MAPPER.createObjectNode());
+    }
+    if (output.getPendingByteCount() > 0) {
+      writeEvents();
+    }
+  }
+
+  private void addEvent(String type, ObjectNode data) {
+    output.addEvent(type, Cursor.formatCursor(positions.values()), data);
   }
 
   synchronized void sendDelivery(Delivery delivery) {

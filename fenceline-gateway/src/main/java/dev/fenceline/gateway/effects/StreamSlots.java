@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Limits the number of effect streams. A reader that has stopped or is unreachable yields its slot
@@ -21,15 +21,17 @@ final class StreamSlots {
 
   /** One stream's slot. It has no subscription until the response has begun. */
   static final class Slot {
-    volatile @Nullable EffectSubscription subscription;
+    final CompletableFuture<EffectSubscription> subscription = new CompletableFuture<>();
 
     private Duration getBlockedTime() {
-      EffectSubscription current = subscription;
-      return current == null ? Duration.ZERO : current.getBlockedTime();
+      return subscription.state() == Future.State.SUCCESS
+          ? subscription.resultNow().getBlockedTime()
+          : Duration.ZERO;
     }
 
     private void abortConnection() {
-      Optional.ofNullable(subscription).ifPresent(EffectSubscription::abortConnection);
+      subscription.completeExceptionally(Problem.createStopping());
+      var _ = subscription.thenAccept(EffectSubscription::abortConnection);
     }
   }
 

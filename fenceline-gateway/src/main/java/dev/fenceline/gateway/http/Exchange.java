@@ -36,6 +36,7 @@ final class Exchange {
 
   private final SocketChannel channel;
   private final Router router;
+  private final Drain drain;
   private final BufferBudget.Reservation reservation;
   private final Runnable onFinish;
   private final boolean isHeadMethod;
@@ -52,10 +53,12 @@ final class Exchange {
       SocketChannel channel,
       HttpRequest head,
       Router router,
+      Drain drain,
       BufferBudget.Reservation reservation,
       Runnable onFinish) {
     this.channel = channel;
     this.router = router;
+    this.drain = drain;
     this.reservation = reservation;
     this.onFinish = onFinish;
     isHeadMethod = head.method().equals(HttpMethod.HEAD);
@@ -179,6 +182,7 @@ final class Exchange {
   private void writeResponse(Response.Complete response) {
     // Without 100 Continue, the next bytes may be either the body or another request.
     isKeepAlive &= isRequestRead || !isContinueExpected;
+    isKeepAlive &= !router.isDraining();
     var encoded =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -195,6 +199,7 @@ final class Exchange {
         _ -> {
           reservation.release();
           isResponseWritten = true;
+          drain.removeExchange(this);
           if (!isKeepAlive) {
             channel.shutdownOutput();
           }
@@ -209,10 +214,13 @@ final class Exchange {
   }
 
   private void startEvents(Response.Events events) {
+    drain.removeExchange(this);
     isKeepAlive = false;
     var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     addCommonHeaders(head);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream");
+    // By default, nginx holds a response back until its buffer is full.
+    head.headers().set("x-accel-buffering", "no");
     HttpUtil.setTransferEncodingChunked(head, !isHttp10);
     channel.writeAndFlush(head);
     if (isHeadMethod) {

@@ -19,14 +19,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final SocketChannel channel;
   private final SerialRequestDecoder decoder;
   private final Router router;
+  private final Drain drain;
   private final BufferBudget budget;
   private @Nullable Exchange exchange;
 
   HttpConnection(
-      SocketChannel channel, SerialRequestDecoder decoder, Router router, BufferBudget budget) {
+      SocketChannel channel,
+      SerialRequestDecoder decoder,
+      Router router,
+      Drain drain,
+      BufferBudget budget) {
     this.channel = channel;
     this.decoder = decoder;
     this.router = router;
+    this.drain = drain;
     this.budget = budget;
   }
 
@@ -37,7 +43,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (message instanceof HttpRequest head) {
       exchange =
-          new Exchange(channel, head, router, budget.createReservation(), this::readNextRequest);
+          new Exchange(
+              channel, head, router, drain, budget.createReservation(), this::readNextRequest);
+      drain.addExchange(exchange);
     }
     if (exchange != null) {
       exchange.readMessage(message);
@@ -48,6 +56,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void channelInactive(ChannelHandlerContext context) {
     if (exchange != null) {
       exchange.discardBody();
+      drain.removeExchange(exchange);
     }
   }
 

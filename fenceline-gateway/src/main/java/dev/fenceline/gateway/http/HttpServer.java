@@ -12,6 +12,8 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -22,6 +24,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 4_096;
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
+  private final Drain drain = new Drain();
   private final BufferBudget budget;
   private final IntSupplier maxCursorBytes;
   private final Duration idleTimeout;
@@ -75,6 +78,17 @@ public final class HttpServer implements AutoCloseable {
     return (InetSocketAddress) listener.localAddress();
   }
 
+  /**
+   * Waits until every request other than an event stream has its response, for at most {@code
+   * timeout}.
+   */
+  public void awaitResponses(Duration timeout) {
+    CompletableFuture.completedFuture(drain)
+        .thenComposeAsync(Drain::startDraining, listener.eventLoop())
+        .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
   /** Stops accepting connections. The open ones end with the event loop. */
   @Override
   public void close() {
@@ -95,6 +109,6 @@ public final class HttpServer implements AutoCloseable {
             new IdleDetector(idleTimeout),
             decoder,
             new HttpResponseEncoder(),
-            new HttpConnection(channel, decoder, router, budget));
+            new HttpConnection(channel, decoder, router, drain, budget));
   }
 }

@@ -2,6 +2,7 @@ package dev.fenceline.gateway.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.ledger.NoExternalServiceException;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.json.Json;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -35,14 +36,19 @@ public final class Problem extends RuntimeException {
       case IllegalArgumentException _ -> new Problem(400, "INVALID_ARGUMENT", detail);
       case FencelineException exception -> fromCode(exception.getCode().name(), detail);
       case RefusalException exception -> fromCode(exception.getRefusal().getCode().name(), detail);
+      case NoExternalServiceException _ -> new Problem(409, "NO_EXTERNAL_SERVICE", detail);
       case IOException _ -> fromCode("UNAVAILABLE", detail);
-      case RejectedExecutionException _ -> fromCode("UNAVAILABLE", "the gateway is stopping");
+      case RejectedExecutionException _ -> createStopping();
       default -> {
         LOGGER.error("A request failed", failure);
         yield new Problem(
             500, "INTERNAL", "an internal error occurred; the gateway's log has the cause");
       }
     };
+  }
+
+  public static Problem createStopping() {
+    return fromCode("UNAVAILABLE", "the gateway is stopping");
   }
 
   /** Maps the name of a client or protocol error code to its HTTP status. */

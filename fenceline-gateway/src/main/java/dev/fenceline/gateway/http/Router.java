@@ -30,6 +30,7 @@ public final class Router {
   private final Histogram durations;
   private final List<Route> routes = new ArrayList<>();
 
+  private volatile boolean isDraining;
   private volatile boolean isStopping;
 
   public Router(String token, PrometheusRegistry registry) {
@@ -54,7 +55,16 @@ public final class Router {
     routes.add(new Route("GET", template, compileTemplate(template), true, handler));
   }
 
-  /** From now on, {@code CLOSED} means that the gateway stops, so the request can be repeated. */
+  /** From now on, each response ends its connection. Requests still run. */
+  public void markDraining() {
+    isDraining = true;
+  }
+
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  /** From now on, no request starts, and {@code CLOSED} means that the request can be repeated. */
   public void markStopping() {
     isStopping = true;
   }
@@ -88,7 +98,10 @@ public final class Router {
     String routeLabel = call.routeLabel();
     CompletableFuture<? extends Response> future;
     try {
-      future = call.handler().handleRequest(call.request());
+      future =
+          isStopping
+              ? CompletableFuture.failedFuture(Problem.createStopping())
+              : call.handler().handleRequest(call.request());
     } catch (RuntimeException exception) {
       future = CompletableFuture.failedFuture(exception);
     }
@@ -105,9 +118,7 @@ public final class Router {
 
   private Problem createProblem(Throwable failure) {
     Problem problem = Problem.fromFailure(failure);
-    return isStopping && problem.getCode().equals("CLOSED")
-        ? Problem.fromCode("UNAVAILABLE", "the gateway is stopping")
-        : problem;
+    return isStopping && problem.getCode().equals("CLOSED") ? Problem.createStopping() : problem;
   }
 
   private static CompletableFuture<Response> refuseRoute(

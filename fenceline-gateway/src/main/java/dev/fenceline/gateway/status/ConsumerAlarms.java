@@ -19,11 +19,12 @@ final class ConsumerAlarms {
 
   private record Subscription(Principal consumer, int group) {}
 
-  /** The poll that first found an unacknowledged commit, and the consumer's position then. */
-  private record Backlog(long startNanos, long acknowledgedSequence) {}
+  /** The poll that first found an unacknowledged commit, and the last block with an effect then. */
+  private record Backlog(long startNanos, long appliedSequence) {}
 
   private final Membership membership;
   private final Map<Subscription, Backlog> backlogs = new HashMap<>();
+  private final Set<Integer> lateGroups = new HashSet<>();
 
   ConsumerAlarms(Membership membership) {
     this.membership = membership;
@@ -31,6 +32,7 @@ final class ConsumerAlarms {
 
   /** Takes each poll, by group. */
   List<String> updateAlarms(List<GroupReport> reports) {
+    lateGroups.clear();
     ClusterConfig config = membership.getConfig();
     List<String> alarms = new ArrayList<>();
     List<Principal> ledgerShards = config.listLedgerShards();
@@ -43,10 +45,11 @@ final class ConsumerAlarms {
         // Only a group's first ledger shard gets status requests.
         if (ledgerShards.contains(consumer)
             && visitedGroups.add(group)
-            && !report.hasLedgerAnswered()) {
+            && report.isLedgerSilent()) {
           unansweredGroups.add(group);
         } else if (checkStalled(consumer, report)) {
           stalledGroups.add(group);
+          lateGroups.add(group);
         }
       }
       if (!unansweredGroups.isEmpty()) {
@@ -63,6 +66,11 @@ final class ConsumerAlarms {
     return alarms;
   }
 
+  /** Returns the groups in which the last poll found overdue acknowledgements. */
+  Set<Integer> getLateGroups() {
+    return lateGroups;
+  }
+
   private boolean checkStalled(Principal consumer, GroupReport report) {
     var subscription = new Subscription(consumer, report.group());
     if (!report.canOrderRequests()) {
@@ -71,12 +79,13 @@ final class ConsumerAlarms {
     }
     long sequence = report.getAcknowledgedSequence(consumer);
     Backlog backlog = backlogs.get(subscription);
-    if (backlog != null && backlog.acknowledgedSequence() == sequence) {
+    if (backlog != null && sequence < backlog.appliedSequence()) {
       return report.timeNanos() - backlog.startNanos() > ACKNOWLEDGEMENT_TIMEOUT.toNanos();
     }
     backlogs.remove(subscription);
-    if (sequence < report.computeMedian(ReplicaStatus::getLastAppliedSequence)) {
-      backlogs.put(subscription, new Backlog(report.timeNanos(), sequence));
+    long appliedSequence = report.computeMedian(ReplicaStatus::getLastAppliedSequence);
+    if (sequence < appliedSequence) {
+      backlogs.put(subscription, new Backlog(report.timeNanos(), appliedSequence));
     }
     return false;
   }

@@ -4,11 +4,11 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -20,26 +20,30 @@ import java.util.stream.Stream;
  * replicas' figures, which 2 liars among 5 cannot move outside the honest range.
  *
  * @param replicas by index; empty for a replica that did not answer
- * @param hasLedgerAnswered also true if the shard has refused its status to this gateway
+ * @param isLedgerSilent the group has a ledger shard, which has sent neither a status nor a refusal
  */
 record GroupReport(
     int group,
     long timeNanos,
     List<Optional<ReplicaStatus>> replicas,
     Optional<LedgerStatus> ledger,
-    boolean hasLedgerAnswered) {
+    boolean isLedgerSilent) {
   enum Health {
     HEALTHY,
     DEGRADED,
+    DELIVERY_STALLED,
     DISK_FULL,
     NO_QUORUM,
     RESTORE_PENDING,
     FORKED
   }
 
+  private List<ReplicaStatus> listStatuses() {
+    return replicas.stream().flatMap(Optional::stream).toList();
+  }
+
   List<ReplicaStatus> listActive() {
-    return replicas.stream()
-        .flatMap(Optional::stream)
+    return listStatuses().stream()
         .filter(status -> status.getState() == ReplicaState.ACTIVE)
         .toList();
   }
@@ -55,13 +59,7 @@ record GroupReport(
   }
 
   long getAcknowledgedSequence(Principal consumer) {
-    return computeMedian(
-        status ->
-            status.getConsumersList().stream()
-                .filter(position -> position.getConsumer() == consumer.index())
-                .mapToLong(ConsumerPosition::getAcknowledgedSequence)
-                .findFirst()
-                .orElse(0));
+    return computeMedian(status -> Readiness.getAcknowledgedSequence(status, consumer));
   }
 
   int getLeaderIndex() {
@@ -77,11 +75,10 @@ record GroupReport(
   }
 
   boolean isRestorePending() {
-    return Restores.findPendingRestore(replicas.stream().flatMap(Optional::stream).toList())
-        != null;
+    return Restores.findPendingRestore(listStatuses()) != null;
   }
 
-  Health getHealth(boolean isForked) {
+  Health getHealth(boolean isForked, boolean hasLateConsumer) {
     List<ReplicaStatus> active = listActive();
     if (isForked) {
       return Health.FORKED;
@@ -92,16 +89,43 @@ record GroupReport(
     if (active.stream().filter(Readiness::isVoting).count() < Quorums.QUORUM) {
       return Health.NO_QUORUM;
     }
-    if (Readiness.isDiskFull(active)) {
+    if (Readiness.isDiskFull(active, Quorums.GROUP_SIZE)) {
       return Health.DISK_FULL;
+    }
+    if (hasLateConsumer
+        || isLedgerSilent
+        || ledger.filter(status -> !status.getStreamError().isEmpty()).isPresent()) {
+      return Health.DELIVERY_STALLED;
     }
     return active.stream().filter(Readiness::isReady).count() < Quorums.GROUP_SIZE
         ? Health.DEGRADED
         : Health.HEALTHY;
   }
 
+  /**
+   * Lists why the group cannot commit, and the faults that its ledger shard reports. A fork has its
+   * own alarm.
+   */
+  List<String> listAlarms(boolean isForked) {
+    List<String> alarms =
+        new ArrayList<>(Readiness.listAlarms(group, listStatuses(), Quorums.GROUP_SIZE));
+    if (isRestorePending()) {
+      alarms.add(Restores.describeSuspension(group));
+    }
+    LedgerStatus shard = ledger.orElse(LedgerStatus.getDefaultInstance());
+    if (shard.getViolationsCount() > 0) {
+      alarms.add(
+          "the external service skipped effects of group=%d: %s"
+              .formatted(group, shard.getViolations(0)));
+    }
+    if (!shard.getStreamError().isEmpty() && !isForked) {
+      alarms.add("delivery of group=%d waits: %s".formatted(group, shard.getStreamError()));
+    }
+    return alarms;
+  }
+
   boolean canOrderRequests() {
-    Health health = getHealth(/* isForked= */ false);
+    Health health = getHealth(/* isForked= */ false, /* hasLateConsumer= */ false);
     return health != Health.NO_QUORUM && health != Health.RESTORE_PENDING;
   }
 

@@ -36,7 +36,11 @@ public final class MonitoringRoutes {
   public void addRoutes(Router router) {
     router.addPublicRoute("/livez", _ -> CompletableFuture.completedFuture(createText(200, "ok")));
     router.addPublicRoute(
-        "/readyz", _ -> operations.countActiveReplicas().thenApply(this::formatReadiness));
+        "/readyz",
+        _ ->
+            router.isDraining()
+                ? CompletableFuture.completedFuture(createText(503, "the gateway is stopping"))
+                : operations.countActiveReplicas().thenApply(this::formatReadiness));
     router.addRoute(
         "GET", "/metrics", _ -> operations.countActiveReplicas().thenApply(this::formatMetrics));
   }

@@ -3,19 +3,16 @@ package dev.fenceline.gateway.status;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.json.Json;
-import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
-import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ReplicaStatus;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +28,8 @@ final class StatusJson {
       ClusterConfig config,
       List<GroupReport> reports,
       List<GroupReport> previous,
-      ForkDetector forks) {
+      ForkDetector forks,
+      Set<Integer> lateGroups) {
     ObjectNode json =
         Json.MAPPER
             .createObjectNode()
@@ -41,14 +39,20 @@ final class StatusJson {
     ArrayNode alarms = json.putArray("alarms");
     forks.listForks().forEach(fork -> alarms.add(fork.formatAlarm()));
     for (GroupReport report : reports) {
-      ObjectNode group = formatGroup(report, forks.isForked(report.group()));
+      boolean isForked = forks.isForked(report.group());
+      ObjectNode group =
+          formatGroup(report, report.getHealth(isForked, lateGroups.contains(report.group())));
       groups.add(
           group.put(
               "commits_per_second",
               previous.isEmpty()
                   ? null
                   : report.computeCommitRate(previous.get(report.group())).orElse(null)));
-      listAlarms(report).forEach(alarms::add);
+      report.listAlarms(isForked).forEach(alarms::add);
+      if (report.computeMedian(ReplicaStatus::getPruningPausedAtSequence) > 0) {
+        alarms.add(
+            "group=%d has paused pruning after a forward clock jump".formatted(report.group()));
+      }
     }
     json.putArray("hot_resources")
         .addAll(
@@ -58,14 +62,14 @@ final class StatusJson {
     return json;
   }
 
-  private static ObjectNode formatGroup(GroupReport report, boolean isForked) {
+  private static ObjectNode formatGroup(GroupReport report, GroupReport.Health health) {
     Optional<Long> epoch = report.findMedian(ReplicaStatus::getEpoch);
     Optional<Long> sequence = report.findMedian(ReplicaStatus::getCommittedSequence);
     ObjectNode json =
         Json.MAPPER
             .createObjectNode()
             .put("group", report.group())
-            .put("health", report.getHealth(isForked).name())
+            .put("health", health.name())
             .put("epoch", epoch.orElse(null))
             .put("leader_index", epoch.map(Quorums::getLeaderIndex).orElse(null))
             .put("committed_sequence", sequence.orElse(null))
@@ -113,29 +117,6 @@ final class StatusJson {
    */
   private static @Nullable Double convertLatency(GroupReport report, int micros) {
     return micros == 0 || !report.canOrderRequests() ? null : micros / 1000.0;
-  }
-
-  private static List<String> listAlarms(GroupReport report) {
-    List<String> alarms =
-        new ArrayList<>(Readiness.listAlarms(report.group(), report.listActive()));
-    if (report.isRestorePending()) {
-      alarms.add(Restores.describeSuspension(report.group()));
-    }
-    LedgerStatus ledger = report.ledger().orElse(LedgerStatus.getDefaultInstance());
-    if (ledger.getViolationsCount() > 0) {
-      alarms.add(
-          "the external service skipped effects of group=%d: %s"
-              .formatted(report.group(), ledger.getViolations(0)));
-    }
-    if (!ledger.getStreamError().isEmpty() && !ledger.hasEvidence()) {
-      alarms.add(
-          "delivery of group=%d waits: %s".formatted(report.group(), ledger.getStreamError()));
-    }
-    if (report.computeMedian(ReplicaStatus::getPruningPausedAtSequence) > 0) {
-      alarms.add(
-          "group=%d has paused pruning after a forward clock jump".formatted(report.group()));
-    }
-    return alarms;
   }
 
   private static Stream<ObjectNode> formatHotResources(GroupReport report) {

@@ -4,7 +4,7 @@ import { createElement, createTable, formatNumber, getElement, setContent } from
 /**
  * @typedef {object} Group
  * @property {number} group
- * @property {"HEALTHY" | "DEGRADED" | "DISK_FULL" | "NO_QUORUM" | "RESTORE_PENDING" | "FORKED"} health
+ * @property {"HEALTHY" | "DEGRADED" | "DELIVERY_STALLED" | "DISK_FULL" | "NO_QUORUM" | "RESTORE_PENDING" | "FORKED"} health
  * @property {number | null} epoch
  * @property {number | null} leader_index
  * @property {string[]} replica_states
@@ -36,6 +36,7 @@ const HEALTH = {
   RESTORE_PENDING: { rank: 0, label: "restore pending", className: "bad" },
   NO_QUORUM: { rank: 1, label: "no quorum", className: "bad" },
   DISK_FULL: { rank: 1, label: "disk full", className: "bad" },
+  DELIVERY_STALLED: { rank: 1, label: "delivery stalled", className: "bad" },
   DEGRADED: { rank: 2, label: "degraded", className: "warning" },
   HEALTHY: { rank: 3, label: "healthy", className: "good" },
 };

@@ -52,7 +52,7 @@ async function refreshStatus() {
   }
   isRefreshing = true;
   try {
-    const status = await fetchJson("/v1/status");
+    const status = await fetchJson("v1/status");
     renderCluster(status);
     updateTimeMs = Date.now();
     refreshError = "";
@@ -103,7 +103,7 @@ async function refreshDecision() {
   lookup.isRunning = true;
   let isFinal = false;
   try {
-    const decision = await fetchJson(`/v1/status/decision?${lookup.query}`);
+    const decision = await fetchJson(`v1/status/decision?${lookup.query}`);
     if (lookup === activeLookup) renderDecision(decision);
     isFinal = decision.is_final;
   } catch (error) {

@@ -90,7 +90,9 @@ class HttpServerTest {
             output -> output.closeWithProblem(Problem.fromCode("UNAVAILABLE", "stopping"))));
     Socket socket = sendText("GET /pending HTTP/1.0\r\n\r\n");
 
-    assertThat(readHead(socket)).contains("connection: close").doesNotContain("chunked");
+    assertThat(readHead(socket))
+        .contains("connection: close", "x-accel-buffering: no")
+        .doesNotContain("chunked");
     assertThat(readToEnd(socket)).startsWith("event: error\n").endsWith("}\n\n");
   }
 

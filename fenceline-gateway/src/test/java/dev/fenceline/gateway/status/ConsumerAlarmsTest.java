@@ -100,7 +100,7 @@ class ConsumerAlarmsTest {
                     .mapToObj(index -> Optional.of(status).filter(_ -> index < activeCount))
                     .toList(),
                 ledger,
-                ledger.isPresent()));
+                ledger.isEmpty()));
     return alarms.updateAlarms(reports);
   }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +35,7 @@ class GroupReportTest {
       }
       replicas.add(Optional.of(status.build()));
     }
-    assertThat(new GroupReport(0, 0, replicas, Optional.empty(), false).getHealth(false))
+    assertThat(new GroupReport(0, 0, replicas, Optional.empty(), false).getHealth(false, false))
         .isEqualTo(expected);
   }
 
@@ -64,8 +65,27 @@ class GroupReportTest {
             .mapToObj(index -> Optional.of(index < unreadyCount ? unready : ready))
             .toList();
 
-    assertThat(new GroupReport(0, 0, replicas, Optional.empty(), false).getHealth(false))
+    assertThat(new GroupReport(0, 0, replicas, Optional.empty(), false).getHealth(false, false))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, no working quorum", "4, false, no working quorum", "5, true, nearly full"})
+  void raisesAnAlarmForAGroupThatCannotCommit(
+      int answerCount, boolean isOneDiskFull, String expectedAlarm) {
+    List<Optional<ReplicaStatus>> replicas = new ArrayList<>();
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      ReplicaStatus status =
+          ReplicaStatus.newBuilder()
+              .setState(ReplicaState.ACTIVE)
+              .setIsDiskNearlyFull(isOneDiskFull && index == 0)
+              .build();
+      replicas.add(index < answerCount ? Optional.of(status) : Optional.empty());
+    }
+    assertThat(new GroupReport(0, 0, replicas, Optional.empty(), false).listAlarms(false))
+        .singleElement()
+        .asString()
+        .contains(expectedAlarm);
   }
 
   @ParameterizedTest
@@ -88,7 +108,7 @@ class GroupReportTest {
     List<GroupReport> reports = List.of(new GroupReport(0, 0, replicas, Optional.empty(), false));
 
     assertThat(
-            StatusJson.formatStatus(config, reports, List.of(), forks)
+            StatusJson.formatStatus(config, reports, List.of(), forks, Set.of())
                 .at("/groups/0/order_latency_p99_ms"))
         .hasToString(expected);
   }

@@ -2,6 +2,7 @@ package dev.fenceline.protocol.runtime;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Frame;
+import org.jspecify.annotations.Nullable;
 
 /** An authenticated, ordered channel to one process. Frames may be lost when it breaks. */
 public interface Connection {
@@ -28,6 +29,14 @@ public interface Connection {
   default void flush() {}
 
   boolean isConnected();
+
+  /**
+   * Returns why the last socket failed, or null while it is connected or makes its first attempt.
+   * The text has no address, so that equal causes of several peers compare equal.
+   */
+  default @Nullable String getFailureCause() {
+    return null;
+  }
 
   /** Returns whether it is connected and its queue is short enough for bulk data. */
   boolean isWritable();

@@ -1,22 +1,22 @@
 package dev.fenceline.server.process;
 
+import dev.fenceline.monitoring.MonitoringServer;
+import dev.fenceline.monitoring.Scrape;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Readiness;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.log.LogStatistics;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a replica's status and its storage counters to Prometheus metrics, on each scrape. */
-final class ReplicaMetrics {
+final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
   private static final String PREFIX = "fenceline_";
 
   final OrderMetrics orderMetrics;
@@ -24,18 +24,30 @@ final class ReplicaMetrics {
   private final Labels labels;
   private final ReplicaStorage storage;
 
-  ReplicaMetrics(Principal replica, ReplicaStorage storage) {
+  ReplicaMetrics(ClusterConfig config, Principal replica, ReplicaStorage storage) {
     this.labels =
         Labels.of(
-            "group", Integer.toString(replica.group()), "index", Integer.toString(replica.index()));
+            "cluster_id",
+            Digests.formatHex(config.clusterId()),
+            "group",
+            Integer.toString(replica.group()),
+            "index",
+            Integer.toString(replica.index()));
     this.orderMetrics = new OrderMetrics(labels);
     this.storage = storage;
   }
 
-  /** {@code status} is null if the event loop did not answer. */
-  MetricSnapshots collectMetrics(@Nullable ReplicaStatus status) {
-    Scrape scrape = new Scrape(labels);
-    scrape.metrics.metricSnapshot(orderMetrics.collectMetric());
+  @Override
+  public @Nullable String describeUnreadiness(ReplicaStatus status) {
+    return Readiness.isReady(status)
+        ? null
+        : "state=" + status.getState() + ": " + status.getRecoveryCause();
+  }
+
+  @Override
+  public MetricSnapshots collectMetrics(@Nullable ReplicaStatus status) {
+    Scrape scrape = new Scrape(PREFIX);
+    scrape.setLabels(labels);
     scrape.addFlag(
         "active",
         "1 if the replica votes, together with a quorum.",
@@ -45,10 +57,11 @@ final class ReplicaMetrics {
     if (status != null) {
       addAgreement(scrape, status);
       addDecisions(scrape, status);
+      addConsumers(scrape, status);
     }
     addStorage(scrape);
     addProcess(scrape);
-    return scrape.metrics.build();
+    return scrape.collectSnapshots().metricSnapshot(orderMetrics.collectMetric()).build();
   }
 
   private static void addAgreement(Scrape scrape, ReplicaStatus status) {
@@ -75,6 +88,9 @@ final class ReplicaMetrics {
         "restore_pending",
         "1 from a restore of the group until its acceptance.",
         status.hasPendingRestore());
+  }
+
+  private void addConsumers(Scrape scrape, ReplicaStatus status) {
     scrape.addGauge(
         "consumers",
         "Registered consumers. With none, nothing is pruned.",
@@ -87,6 +103,18 @@ final class ReplicaMetrics {
         "consumer_lag_blocks",
         "Blocks that the slowest consumer has not acknowledged.",
         status.getCommittedSequence() - acknowledgedSequence);
+    scrape.addGauge(
+        "last_applied_sequence",
+        "The last retained block that made an effect visible.",
+        status.getLastAppliedSequence());
+    for (ConsumerPosition position : status.getConsumersList()) {
+      scrape.setLabels(labels.add("consumer", Integer.toString(position.getConsumer())));
+      scrape.addGauge(
+          "consumer_acknowledged_sequence",
+          "The last block that the consumer has acknowledged.",
+          position.getAcknowledgedSequence());
+    }
+    scrape.setLabels(labels);
   }
 
   private static void addDecisions(Scrape scrape, ReplicaStatus status) {
@@ -146,32 +174,5 @@ final class ReplicaMetrics {
         .ifPresent(
             time ->
                 scrape.addCounter("cpu_seconds", "CPU time of the process.", time.toNanos() / 1e9));
-  }
-
-  private static final class Scrape {
-    final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
-    final Labels labels;
-
-    Scrape(Labels labels) {
-      this.labels = labels;
-    }
-
-    void addFlag(String name, String help, boolean value) {
-      addGauge(name, help, value ? 1 : 0);
-    }
-
-    void addGauge(String name, String help, Number value) {
-      GaugeDataPointSnapshot point =
-          GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build();
-      metrics.metricSnapshot(
-          GaugeSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point).build());
-    }
-
-    void addCounter(String name, String help, Number value) {
-      CounterDataPointSnapshot point =
-          CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build();
-      metrics.metricSnapshot(
-          CounterSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point).build());
-    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.fenceline.server.process;
 
 import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -143,7 +144,7 @@ public final class ReplicaProcess {
     // The state may need changes that this host has lost, or a key may have been retired meanwhile.
     network.fetchChanges();
     watchRestores(network, storage, principal.group());
-    ReplicaMetrics metrics = new ReplicaMetrics(principal, storage);
+    ReplicaMetrics metrics = new ReplicaMetrics(directory.getConfig(), principal, storage);
     ReplicaProcess process =
         new ReplicaProcess(
             network, storage, startReplica(network, storage, metrics, factory, hasSpareCore));

@@ -2,11 +2,15 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Query;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +42,25 @@ final class HeadScenarioTest {
     stopDropping.run();
     assertThat(scenario.awaitResult(head).isAfter(certified)).isTrue();
     assertThat(cluster.getLeader(1).getStatus().getReservationCount()).isZero();
+  }
+
+  @Test
+  void followsASingleGroupCommitThatWaitsBehindTheReservation() {
+    var id = new DecisionId(ClusterPlan.getZone(1), Scenario.createId("second").date(), "second");
+    var branch = Branch.of(new Effect.AcquireLease(Scenario.getBerth(1), 20, 30, "b"));
+    scenario.awaitCommit(
+        cluster.getCoordinator(1).launch(id, List.of(branch)).commit(Scenario.TIMEOUT));
+    Position certified = scenario.awaitResult(consumer.readCertifiedHead(1, Scenario.TIMEOUT));
+    CompletableFuture<Position> head = consumer.readHead(1, Scenario.TIMEOUT);
+    assertThat(cluster.getLeader(1).getStatus().getLastAppliedSequence()).isZero();
+
+    stopDropping.run();
+    long headSequence = scenario.awaitResult(head).getSequence();
+
+    assertThat(scenario.readHolders(1, 1)).containsExactly("a", "b");
+    assertThat(cluster.getLeader(1).getStatus().getLastAppliedSequence())
+        .isGreaterThan(certified.getSequence())
+        .isLessThanOrEqualTo(headSequence);
   }
 
   @Test

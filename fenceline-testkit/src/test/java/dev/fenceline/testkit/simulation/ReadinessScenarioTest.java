@@ -42,7 +42,7 @@ final class ReadinessScenarioTest {
 
     assertThat(listStatuses()).noneMatch(Readiness::isVoting);
     assertThat(listStatuses().getFirst().getRecoveryCause()).contains("reaches 3 active peers");
-    assertThat(Readiness.listAlarms(0, listStatuses()))
+    assertThat(Readiness.listAlarms(0, listStatuses(), listStatuses().size()))
         .singleElement()
         .asString()
         .contains("quorum");
@@ -63,7 +63,7 @@ final class ReadinessScenarioTest {
     assertThat(listStatuses())
         .map(Readiness::isReady)
         .containsExactly(true, true, true, false, true, true, true);
-    assertThat(Readiness.listAlarms(0, listStatuses())).isEmpty();
+    assertThat(Readiness.listAlarms(0, listStatuses(), listStatuses().size())).isEmpty();
   }
 
   @Test

@@ -14,15 +14,18 @@ import java.util.concurrent.CompletableFuture;
 public final class Dispatcher {
   private final Scheduler scheduler;
   private final Ticker ticker;
+  private final GroupOutages outages;
   private final Duration defaultTimeout;
   private final Permits requestPermits;
   private final Permits waitPermits;
   private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
   private volatile boolean isClosed;
 
-  public Dispatcher(Scheduler scheduler, Ticker ticker, ClientOptions options) {
+  public Dispatcher(
+      Scheduler scheduler, Ticker ticker, GroupOutages outages, ClientOptions options) {
     this.scheduler = scheduler;
     this.ticker = ticker;
+    this.outages = outages;
     this.defaultTimeout = options.timeout();
     this.requestPermits = new Permits("maxRequestCount", options.maxRequestCount());
     this.waitPermits = new Permits("maxDecisionCount", options.maxDecisionCount());
@@ -110,7 +113,7 @@ public final class Dispatcher {
 
   private boolean checkDeadlines(long nowNanos) {
     for (PendingCall<?> call : new ArrayList<>(calls)) {
-      call.checkDeadline(nowNanos);
+      call.checkDeadline(nowNanos, outages);
     }
     return !calls.isEmpty();
   }

@@ -63,18 +63,19 @@ public abstract class PendingCall<T> {
     onStart();
   }
 
-  final void checkDeadline(long nowNanos) {
+  final void checkDeadline(long nowNanos, GroupOutages outages) {
     if (isFinished) {
       return;
     }
     if (nowNanos - deadlineNanos < 0) {
       onTick(nowNanos);
     } else {
+      String message =
+          "timed out after %d ms waiting for %s".formatted(timeout.toMillis(), describeWait());
       interrupt(
           new FencelineException(
               FencelineException.Code.UNAVAILABLE,
-              "timed out after %d ms waiting for %s"
-                  .formatted(timeout.toMillis(), describeWait())));
+              outages.appendOutages(message, getAwaitedGroup())));
     }
   }
 

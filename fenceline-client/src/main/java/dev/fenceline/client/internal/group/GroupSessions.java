@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.group;
 
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.GroupOutages;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.evidence.Fork;
@@ -26,6 +27,7 @@ public final class GroupSessions implements Endpoint {
 
   private final Environment environment;
   private final Ticker ticker;
+  private final GroupOutages outages;
   private final Consumer<Fork> forkListener;
   private final BatchAuthenticator authenticator;
   private final AdmissionWindow[] admissionWindows;
@@ -34,9 +36,11 @@ public final class GroupSessions implements Endpoint {
   private final RelayPolicy relayPolicy;
   private boolean isClosed;
 
-  public GroupSessions(Environment environment, Ticker ticker, Consumer<Fork> forkListener) {
+  public GroupSessions(
+      Environment environment, Ticker ticker, GroupOutages outages, Consumer<Fork> forkListener) {
     this.environment = environment;
     this.ticker = ticker;
+    this.outages = outages;
     this.forkListener = forkListener;
     this.batcher = new Batcher(environment.scheduler(), ticker::getLagNanos);
     this.relayPolicy = new RelayPolicy(environment.scheduler(), batcher);
@@ -75,9 +79,11 @@ public final class GroupSessions implements Endpoint {
     if (!admissionWindows[group].tryAdmit()) {
       throw new FencelineException(
           FencelineException.Code.RESOURCE_EXHAUSTED,
-          "group="
-              + group
-              + " is overloaded, has no quorum, or has refused launches of this coordinator as excess");
+          outages.appendOutages(
+              "group="
+                  + group
+                  + " is overloaded, has no quorum, or has refused launches of this coordinator as excess",
+              group));
     }
   }
 
@@ -110,6 +116,7 @@ public final class GroupSessions implements Endpoint {
   public void onConnected(Connection connection) {
     GroupSession session = findSession(connection.getPeer());
     if (session != null) {
+      outages.updateGroup(session.group);
       session.onConnected(connection.getPeer().index());
     }
   }
@@ -126,6 +133,7 @@ public final class GroupSessions implements Endpoint {
   public void onDisconnected(Connection connection) {
     GroupSession session = findSession(connection.getPeer());
     if (session != null) {
+      outages.updateGroup(session.group);
       session.onDisconnected(connection.getPeer().index());
     }
   }

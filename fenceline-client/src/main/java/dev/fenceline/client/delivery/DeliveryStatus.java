@@ -1,0 +1,13 @@
+package dev.fenceline.client.delivery;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Whether a subscription follows its group.
+ *
+ * @param lag the time since the subscription was last known to be current, or since its start. It
+ *     stays at about a second in an idle group, and grows while the group is unreachable.
+ * @param stallCause why the subscription cannot do its job; empty while it works
+ */
+public record DeliveryStatus(Duration lag, Optional<String> stallCause) {}

@@ -1,0 +1,98 @@
+package dev.fenceline.gateway.status;
+
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.transport.NettyNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Reads the status of every replica and ledger shard, on its own connections. Not thread-safe. */
+final class GroupPoller implements AutoCloseable {
+  private static final Duration REPLY_TIMEOUT = Duration.ofMillis(1_500);
+
+  /** A first poll includes one TLS handshake for each replica. */
+  private static final Duration CONNECT_TIME_PER_GROUP = Duration.ofMillis(100);
+
+  private final FencelineClient client;
+  private final LedgerClient ledgerClient;
+  private final ForkDetector forks;
+  private boolean hasPolled;
+
+  /** {@code forks} gets the evidence in each report. */
+  GroupPoller(ClusterDirectory directory, Principal principal, ForkDetector forks) {
+    this.forks = forks;
+    client =
+        NettyClients.startClient(
+            new NettyNode(directory, principal), directory.getRoot(), ClientOptions.DEFAULTS);
+    ledgerClient = new LedgerClient(directory, principal, REPLY_TIMEOUT, client.getOperations());
+  }
+
+  /** Returns a report for each group, by group. */
+  List<GroupReport> pollGroups() {
+    int groupCount = client.getConfig().groupCount();
+    Duration timeout =
+        REPLY_TIMEOUT.plus(CONNECT_TIME_PER_GROUP.multipliedBy(hasPolled ? 0 : groupCount));
+    hasPolled = true;
+    List<CompletableFuture<GroupReport>> polls =
+        IntStream.range(0, groupCount).mapToObj(group -> pollGroup(group, timeout)).toList();
+    List<GroupReport> reports = polls.stream().map(CompletableFuture::join).toList();
+    reports.stream()
+        .flatMap(GroupReport::streamEvidence)
+        .distinct()
+        .forEach(forks::observeEvidence);
+    return reports;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    ledgerClient.close();
+  }
+
+  private CompletableFuture<GroupReport> pollGroup(int group, Duration timeout) {
+    long timeNanos = System.nanoTime();
+    List<CompletableFuture<Optional<ReplicaStatus>>> replicas =
+        IntStream.range(0, Quorums.GROUP_SIZE)
+            .mapToObj(
+                index ->
+                    ignoreFailure(client.getOperations().readStatus(group, index, true, timeout)))
+            .toList();
+    CompletableFuture<LedgerStatus> ledger =
+        ledgerClient.isConsumed(group)
+            ? ledgerClient.readStatus(group)
+            : CompletableFuture.completedFuture(null);
+    return CompletableFuture.allOf(replicas.toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> ledger)
+        .handle(
+            (status, failure) ->
+                new GroupReport(
+                    group,
+                    timeNanos,
+                    replicas.stream().map(CompletableFuture::join).toList(),
+                    Optional.ofNullable(status),
+                    failure != null && !isPermissionDenied(failure)));
+  }
+
+  /** A shard refuses its status to a coordinator that lacks a terminal of the group. */
+  private static boolean isPermissionDenied(Throwable failure) {
+    return failure.getCause() instanceof RefusalException refusal
+        && refusal.getRefusal().getCode() == ErrorCode.PERMISSION_DENIED;
+  }
+
+  private static <T> CompletableFuture<Optional<T>> ignoreFailure(CompletableFuture<T> future) {
+    return future.handle((value, _) -> Optional.ofNullable(value));
+  }
+}

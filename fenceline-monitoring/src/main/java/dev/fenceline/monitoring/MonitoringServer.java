@@ -1,0 +1,115 @@
+package dev.fenceline.monitoring;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.fenceline.protocol.Limits;
+import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves /metrics, /livez and /readyz. Each request reads one status, of type {@code S}. */
+public final class MonitoringServer<S> implements AutoCloseable {
+  private static final long STATUS_TIMEOUT_SECONDS = 5;
+
+  /** {@code /-/healthy} is the name that Prometheus's own servers give to {@code /livez}. */
+  private static final Set<String> PROBE_PATHS = Set.of("/livez", "/-/healthy", "/readyz");
+
+  /** Interprets the status of one kind of process. */
+  public interface Reporter<S> {
+    /** {@code status} is null if the process did not answer in time. */
+    MetricSnapshots collectMetrics(@Nullable S status);
+
+    /** Returns why the process cannot do its job, or null if it is ready. */
+    @Nullable String describeUnreadiness(S status);
+  }
+
+  private final Supplier<CompletableFuture<S>> statusSource;
+  private final Reporter<S> reporter;
+  private final HttpServer http;
+
+  private MonitoringServer(
+      HttpServer http, Supplier<CompletableFuture<S>> statusSource, Reporter<S> reporter) {
+    this.http = http;
+    this.statusSource = statusSource;
+    this.reporter = reporter;
+  }
+
+  public static <S> MonitoringServer<S> start(
+      InetSocketAddress address, Supplier<CompletableFuture<S>> statusSource, Reporter<S> reporter)
+      throws IOException {
+    HttpServer http;
+    try {
+      http = HttpServer.create(address, Limits.METRICS_BACKLOG);
+    } catch (IOException exception) {
+      throw new IOException(
+          "cannot serve metrics on " + address + ": " + exception.getMessage(), exception);
+    }
+    var server = new MonitoringServer<>(http, statusSource, reporter);
+    PrometheusRegistry registry = new PrometheusRegistry();
+    registry.register((MultiCollector) () -> reporter.collectMetrics(server.awaitStatus()));
+    http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    http.createContext("/metrics", new MetricsHandler(registry));
+    http.createContext("/", server::answerProbe);
+    http.start();
+    return server;
+  }
+
+  @Override
+  public void close() {
+    http.stop(0);
+  }
+
+  /** Returns null if the process does not answer in time. */
+  private @Nullable S awaitStatus() {
+    return statusSource
+        .get()
+        .thenApply(Optional::of)
+        .completeOnTimeout(Optional.empty(), STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join()
+        .orElse(null);
+  }
+
+  private void answerProbe(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    if (!PROBE_PATHS.contains(String.valueOf(path))) {
+      sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "expected /metrics, /livez or /readyz");
+      return;
+    }
+    S status = awaitStatus();
+    String cause = null;
+    if (status == null) {
+      cause = "the process has not reported its status within " + STATUS_TIMEOUT_SECONDS + " s";
+    } else if (path.equals("/readyz")) {
+      cause = reporter.describeUnreadiness(status);
+    }
+    if (cause == null) {
+      sendText(exchange, HttpURLConnection.HTTP_OK, "ok");
+    } else {
+      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, cause);
+    }
+  }
+
+  private static void sendText(HttpExchange exchange, int code, String text) throws IOException {
+    try (exchange) {
+      byte[] body = (text + "\n").getBytes(StandardCharsets.UTF_8);
+      boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
+      exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
+      exchange.sendResponseHeaders(code, hasBody ? body.length : -1);
+      if (hasBody) {
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+}
