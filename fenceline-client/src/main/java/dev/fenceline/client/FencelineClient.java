@@ -32,6 +32,11 @@ public interface FencelineClient extends AutoCloseable {
 
   ClusterConfig getConfig();
 
+  /** Returns the cluster's protocol version, as far as this client has learned of its changes. */
+  default int getProtocolVersion() {
+    return getConfig().getProtocolVersion().getNumber();
+  }
+
   /**
    * Returns an id with the current date as its implicit date, so that one home and name are one
    * decision throughout retention. To use a name again on another day, construct the id with a

@@ -1,5 +1,7 @@
 package dev.fenceline.client;
 
+import dev.fenceline.protocol.ProtocolVersion;
+
 /**
  * A call that was refused, or a read that failed. A commit that fails with it has committed
  * nothing; it says nothing about other calls for the same decision.
@@ -23,6 +25,8 @@ public final class FencelineException extends RuntimeException {
     DISK_FULL(true),
     /** A group was restored from a backup, and is suspended until the operator accepts that. */
     RESTORE_PENDING(true),
+    /** The call needs a protocol version to which the operator has not switched the cluster. */
+    UPGRADE_PENDING(true),
     /** No quorum answered within the timeout. A commit reports this as {@link Outcome.Unknown}. */
     UNAVAILABLE(true);
 
@@ -39,6 +43,11 @@ public final class FencelineException extends RuntimeException {
     // An overloaded client creates many of these, so a retryable one has no stack trace.
     super(code + ": " + message, null, true, !code.isRetryable);
     this.code = code;
+  }
+
+  /** Returns the failure of a call whose {@code feature} needs the version {@code required}. */
+  public static FencelineException createUpgradePending(String feature, ProtocolVersion required) {
+    return new FencelineException(Code.UPGRADE_PENDING, required.describeRequirement(feature));
   }
 
   public Code getCode() {

@@ -48,15 +48,25 @@ final class BlockExecutor {
     final ParsedBatch batch;
     final int requestIndex;
     final int resultIndex;
+    final boolean isPremature;
     final ParsedBatch.ParsedRequest parsed;
     byte[][] parts = NO_PARTS;
     @Nullable RowKey decisionId;
 
-    PendingRequest(ParsedBatch batch, int requestIndex, int resultIndex) {
+    PendingRequest(ParsedBatch batch, int requestIndex, int resultIndex, boolean isPremature) {
+      this.isPremature = isPremature;
       this.batch = batch;
       this.requestIndex = requestIndex;
       this.resultIndex = resultIndex;
       this.parsed = batch.requests().get(requestIndex);
+    }
+
+    void checkVersion() throws RefusalException {
+      if (isPremature) {
+        throw new RefusalException(
+            ErrorCode.UPGRADE_PENDING,
+            "the group has yet to order the protocol version of the batch");
+      }
     }
   }
 
@@ -94,8 +104,9 @@ final class BlockExecutor {
   ResultList executeRequests(StateMachine.BlockInput block) {
     List<PendingRequest> requests = new ArrayList<>();
     for (ParsedBatch batch : block.batches()) {
+      boolean isPremature = state.rules.isPremature(batch);
       for (int index = 0; index < batch.requests().size(); index++) {
-        requests.add(new PendingRequest(batch, index, requests.size()));
+        requests.add(new PendingRequest(batch, index, requests.size(), isPremature));
       }
     }
     // Votes go first, so that the reservations which they end block no request of the block.
@@ -236,6 +247,7 @@ final class BlockExecutor {
   private ByteString createReply(PendingRequest request) {
     state.budget.startRequest();
     try {
+      request.checkVersion();
       return executeRequest(request);
     } catch (RefusalException exception) {
       return Results.encodeRefusal(
@@ -308,6 +320,7 @@ final class BlockExecutor {
       ByteString result;
       state.budget.startRequest();
       try {
+        deferred.checkVersion();
         state.budget.checkRoom(batch.sender());
         if (resultBytes >= MAX_READ_RESULT_BYTES && !state.rules.hasBlockBudget()) {
           throw new RefusalException(

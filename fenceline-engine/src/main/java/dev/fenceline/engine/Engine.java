@@ -95,13 +95,15 @@ public final class Engine implements StateMachine {
     state.outbox.putBlock(block.sequence(), blockResults);
     resultBytesSinceCheckpoint += blockResults.getSerializedSize();
     retainedBytesSinceCheckpoint += computeRetainedBytes(block, blockResults);
+    Checkpoint checkpoint = captureCheckpointIfDue();
+    state.adoptConfiguredRules();
     return new BlockOutput(
         blockResults,
         tree,
         state.committedDecisionCount,
         state.staleEpochCount,
         resultList.outboundResults,
-        captureCheckpointIfDue());
+        checkpoint);
   }
 
   @Override

@@ -2,8 +2,13 @@ package dev.fenceline.engine;
 
 import static dev.fenceline.protocol.RulesVersion.V2;
 import static dev.fenceline.protocol.RulesVersion.V3;
+import static dev.fenceline.protocol.RulesVersion.V4;
 
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.wire.GroupConfig;
 
 /**
  * The rules of the block under execution, with one predicate for each rule that depends on the
@@ -48,6 +53,24 @@ public final class ExecutionRules {
     }
   }
 
+  /** Adopts the rules of the protocol version that {@code config} records, if any. */
+  void adoptConfig(GroupConfig config) {
+    ProtocolVersion protocol = GroupConfigs.getProtocolVersion(config);
+    if (protocol.isRecorded()) {
+      advanceVersion(protocol.getRules());
+    }
+  }
+
+  /**
+   * Returns whether {@code batch} has a field of version 4 although the group has yet to switch.
+   * Its sender and the replicas learn of a {@code VersionChange} before the group orders it.
+   */
+  boolean isPremature(ParsedBatch batch) {
+    return version.isAtLeast(V3)
+        && !version.isAtLeast(V4)
+        && batch.needsLaterVersion(ProtocolVersion.V3);
+  }
+
   int getFormatVersion() {
     return getFormatVersion(version);
   }
@@ -57,6 +80,7 @@ public final class ExecutionRules {
       case V1 -> 3;
       case V2 -> 4;
       case V3 -> 5;
+      case V4 -> 6;
     };
   }
 

@@ -142,10 +142,31 @@ final class GroupState {
         resources);
     claims.restoreClaims(reader, resources);
     commitOrder.restoreCommits(reader);
+    adoptConfiguredRules();
+  }
+
+  /**
+   * Switches to the rules of the configuration's protocol version. Call it between blocks, after
+   * the checkpoint, so that a block and its rows have one version.
+   */
+  void adoptConfiguredRules() {
+    if (groupConfig != null) {
+      rules.adoptConfig(groupConfig);
+    }
+  }
+
+  /** Returns the rules of reads outside blocks. */
+  ExecutionRules getUnorderedReadRules() {
+    return lastReceipt.getSequence() == 0 && sequence == 0
+        ? new ExecutionRules(config.getProtocolVersion().getRules())
+        : rules.getUnorderedReadRules();
   }
 
   void startBlock(StateMachine.BlockInput block) {
     rules.advanceVersion(block.rules());
+    if (groupConfig == null && block.config() != null) {
+      rules.adoptConfig(block.config());
+    }
     if (rules.indexesDecisionNames()) {
       decisions.names.startIndex();
     }

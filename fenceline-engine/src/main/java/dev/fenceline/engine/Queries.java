@@ -90,7 +90,7 @@ final class Queries {
   }
 
   Answer answerQuery(Principal reader, Query query) {
-    return answerQuery(reader, query, state.rules.getUnorderedReadRules());
+    return answerQuery(reader, query, state.getUnorderedReadRules());
   }
 
   private Answer answerQuery(Principal reader, Query query, ExecutionRules rules) {

@@ -154,7 +154,7 @@ public interface StateMachine {
   /** Returns the applied configuration, or null before the first. */
   @Nullable GroupConfig getGroupConfig();
 
-  /** Returns the rules of the last executed block. */
+  /** Returns the rules of the last executed block, or those to which that block has switched. */
   RulesVersion getRulesVersion();
 
   int getReservationCount();

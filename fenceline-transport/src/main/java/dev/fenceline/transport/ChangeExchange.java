@@ -1,6 +1,7 @@
 package dev.fenceline.transport;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipLog;
@@ -31,6 +32,10 @@ final class ChangeExchange {
 
   int getOwnGeneration() {
     return membership.getConfig().getGeneration();
+  }
+
+  ProtocolVersion getProtocolVersion() {
+    return membership.getConfig().getProtocolVersion();
   }
 
   void setPeerGeneration(int generation) {

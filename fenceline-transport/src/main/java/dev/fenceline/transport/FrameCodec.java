@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
@@ -135,9 +136,9 @@ final class FrameCodec {
   }
 
   /** Throws {@link CorruptedFrameException} if {@code content} is malformed or exceeds a limit. */
-  static Frame parseFrame(byte[] content, SenderRole role) {
+  static Frame parseFrame(byte[] content, SenderRole role, ProtocolVersion version) {
     try {
-      return FrameLimits.parseFrame(role, content);
+      return FrameLimits.parseFrame(role, content, version);
     } catch (InvalidProtocolBufferException exception) {
       throw new CorruptedFrameException("malformed frame: " + exception.getMessage());
     }

@@ -114,9 +114,7 @@ final class InputQueue {
       return;
     }
     try {
-      entry.action =
-          worker.preparer.prepareFrame(
-              connection.peer, FrameCodec.parseFrame(content, session.getPeerRole()));
+      entry.action = worker.preparer.prepareFrame(connection.peer, session.parseFrame(content));
     } catch (CorruptedFrameException exception) {
       entry.action = unused -> session.closeWithFailure(exception);
     } catch (RuntimeException exception) {
@@ -170,7 +168,7 @@ final class InputQueue {
     Consumer<Connection> action = entry.action;
     try {
       if (action == null) {
-        connection.onFrame(session, FrameCodec.parseFrame(content, session.getPeerRole()));
+        connection.onFrame(session, session.parseFrame(content));
       } else {
         connection.runFrameAction(session, action);
       }

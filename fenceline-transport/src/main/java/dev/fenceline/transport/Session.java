@@ -120,8 +120,9 @@ final class Session extends ByteToMessageDecoder {
     budget = sharedBudget;
   }
 
-  SenderRole getPeerRole() {
-    return peerRole;
+  /** Like {@link FrameCodec#parseFrame}, for this peer. Any thread may call it. */
+  Frame parseFrame(byte[] content) {
+    return FrameCodec.parseFrame(content, peerRole, changes.getProtocolVersion());
   }
 
   /** Returns whether a frame may be delivered now. If not, reading pauses until a later slice. */
@@ -348,7 +349,7 @@ final class Session extends ByteToMessageDecoder {
         receiveChange(content);
       } else if (inputQueue == null || !inputQueue.offerContent(content)) {
         long startNanos = System.nanoTime();
-        owner.onFrame(this, FrameCodec.parseFrame(content, peerRole));
+        owner.onFrame(this, parseFrame(content));
         onFrameDelivered(startNanos);
       }
     }
@@ -418,7 +419,7 @@ final class Session extends ByteToMessageDecoder {
   }
 
   private void receiveChange(byte[] content) {
-    changes.receiveChange(FrameCodec.parseFrame(content, peerRole).getMembershipChange());
+    changes.receiveChange(parseFrame(content).getMembershipChange());
   }
 
   /** The superclass would request another read from a paused socket. */

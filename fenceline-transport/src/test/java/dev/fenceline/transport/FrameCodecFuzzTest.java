@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Frame;
@@ -123,7 +124,8 @@ class FrameCodecFuzzTest {
         input.writerIndex(Math.min(stream.length, input.writerIndex() + fragmentSize.getAsInt()));
         byte[] content;
         while ((content = FrameCodec.readContent(input, SenderRole.COORDINATOR)) != null) {
-          frames.add(FrameCodec.parseFrame(content, SenderRole.COORDINATOR));
+          frames.add(
+              FrameCodec.parseFrame(content, SenderRole.COORDINATOR, ProtocolVersion.LATEST));
         }
       }
       return new Decoded(frames, false);
@@ -142,7 +144,9 @@ class FrameCodecFuzzTest {
     Frame.Builder frame = Frame.newBuilder();
     frame.getSubmitReplyBuilder().setProof(proof.toBuilder().setUnknownFields(padding));
     assertThatThrownBy(
-            () -> FrameCodec.parseFrame(frame.build().toByteArray(), SenderRole.REPLICA_SERVER))
+            () ->
+                FrameCodec.parseFrame(
+                    frame.build().toByteArray(), SenderRole.REPLICA_SERVER, ProtocolVersion.LATEST))
         .hasMessageContaining(
             "CommitProof has a misordered, unknown or redundant field with number=99");
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.limit.MessageLimits;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Fragment;
@@ -55,7 +56,8 @@ public final class FragmentAssembler {
       return null;
     }
     try {
-      BLOCK_LIMITS.checkMessage(joined.newCodedInput());
+      // The receipt decides whether the content is valid, under any protocol version.
+      BLOCK_LIMITS.checkMessage(joined.newCodedInput(), ProtocolVersion.LATEST);
       return page.toBuilder()
           .clearFragment()
           .clearBlocks()

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
@@ -160,7 +161,8 @@ public record ParsedBatch(
     }
     int valueCount;
     try {
-      valueCount = BODY_LIMITS.checkMessage(signed.getBody().newCodedInput());
+      valueCount =
+          BODY_LIMITS.checkMessage(signed.getBody().newCodedInput(), config.getProtocolVersion());
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException("invalid batch: " + exception.getMessage(), exception);
     }
@@ -175,6 +177,11 @@ public record ParsedBatch(
               .formatted(valueCount, maxValueCount));
     }
     return batch;
+  }
+
+  /** Returns whether a field of the batch needs a later protocol version than {@code version}. */
+  public boolean needsLaterVersion(ProtocolVersion version) {
+    return BODY_LIMITS.hasLaterField(signed.getBody(), version);
   }
 
   /**

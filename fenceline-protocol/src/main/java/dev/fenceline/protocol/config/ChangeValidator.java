@@ -25,7 +25,7 @@ final class ChangeValidator {
   /** Throws {@link ConfigException}. {@link MembershipLog} checks the order of the changes. */
   void checkChange(SignedChange signed, Keyring keyring) {
     try {
-      LIMITS.checkMessage(signed.toByteString().newCodedInput());
+      LIMITS.checkMessage(signed.toByteString().newCodedInput(), config.getProtocolVersion());
     } catch (InvalidProtocolBufferException exception) {
       throw new ConfigException("invalid membership change: " + exception.getMessage());
     }
@@ -46,6 +46,7 @@ final class ChangeValidator {
       case RESTORE -> checkGroup(change.getRestore().getGroup());
       case RESTORE_START -> checkGroup(change.getRestoreStart().getGroup());
       case RESTORE_RESUMPTION -> checkGroup(change.getRestoreResumption().getRestore().getGroup());
+      case VERSION -> {}
       case KIND_NOT_SET -> checkCondition(false, "its kind is unknown to this release");
     }
   }

@@ -3,6 +3,7 @@ package dev.fenceline.protocol.config;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -41,7 +42,7 @@ public record ClusterConfig(
         members,
         terminals,
         settings,
-        MembershipLog.EMPTY);
+        MembershipLog.createEmpty(ProtocolVersion.LATEST));
   }
 
   /**
@@ -140,6 +141,23 @@ public record ClusterConfig(
   ClusterConfig withSettings(Map<Setting, Long> newSettings) {
     return new ClusterConfig(
         clusterId, certificateAuthority, groupCount, members, terminals, newSettings, log);
+  }
+
+  /** Returns this configuration for a cluster that was created with {@code version}. */
+  public ClusterConfig withInitialProtocolVersion(ProtocolVersion version) {
+    return new ClusterConfig(
+        clusterId,
+        certificateAuthority,
+        groupCount,
+        members,
+        terminals,
+        settings,
+        MembershipLog.createEmpty(version).appendChanges(log.listChangesAfter(0)));
+  }
+
+  /** Returns the version of what a process with this configuration may send, accept and store. */
+  public ProtocolVersion getProtocolVersion() {
+    return log.getProtocolVersion();
   }
 
   public int getGeneration() {

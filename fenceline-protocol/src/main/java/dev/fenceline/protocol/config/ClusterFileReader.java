@@ -3,6 +3,7 @@ package dev.fenceline.protocol.config;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.config.ClusterConfig.Terminal;
@@ -41,7 +42,7 @@ public final class ClusterFileReader {
   private final Map<ByteString, Principal> keyOwners = new HashMap<>();
   private final Map<String, Principal> addressOwners = new HashMap<>();
   private int groupCount;
-  private MembershipLog log = MembershipLog.EMPTY;
+  private MembershipLog log = MembershipLog.createEmpty(ProtocolVersion.V3);
 
   private ClusterFileReader() {}
 
@@ -84,6 +85,7 @@ public final class ClusterFileReader {
     checkVersion(root, VERSION);
     root.checkKeys(
         "version",
+        "protocol_version",
         "cluster_id",
         "certificate_authority",
         "settings",
@@ -122,10 +124,18 @@ public final class ClusterFileReader {
   }
 
   private void readLog(ConfigNode root) {
+    ProtocolVersion version =
+        root.findField("protocol_version")
+            .map(
+                field ->
+                    field.parseWith(
+                        () -> ProtocolVersion.fromNumber(field.getInt(0, Integer.MAX_VALUE))))
+            .orElse(ProtocolVersion.V3);
+    log = MembershipLog.createEmpty(version);
     if (root.getField("version").getLong() == VERSION) {
       ConfigNode field = root.getField("changes");
       List<SignedChange> changes = MembershipJson.readChanges(field);
-      log = field.parseWith(() -> MembershipLog.EMPTY.appendChanges(changes));
+      log = field.parseWith(() -> MembershipLog.restoreLog(version, changes));
     } else if (root.findField("changes").isPresent()) {
       throw root.getField("changes").createError("changes needs version=" + VERSION);
     }

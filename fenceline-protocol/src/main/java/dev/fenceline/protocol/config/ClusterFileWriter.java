@@ -28,7 +28,10 @@ public final class ClusterFileWriter {
     return String.join(
         ",\n  ",
         "{\n  "
-            + formatField("version", config.getGeneration() == 0 ? 1 : ClusterFileReader.VERSION),
+            + formatField("version", config.getGeneration() == 0 ? 1 : ClusterFileReader.VERSION)
+            + (config.getProtocolVersion().isRecorded()
+                ? ",\n  " + formatField("protocol_version", config.getProtocolVersion().getNumber())
+                : ""),
         formatField("cluster_id", Digests.formatHex(config.clusterId())),
         formatField("certificate_authority", config.certificateAuthority()),
         formatBlock("\"settings\": {", settings, "}"),

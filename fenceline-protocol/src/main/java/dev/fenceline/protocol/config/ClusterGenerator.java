@@ -2,6 +2,7 @@ package dev.fenceline.protocol.config;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.crypto.CertificateAuthority;
 import java.io.IOException;
@@ -22,6 +23,11 @@ public final class ClusterGenerator {
   private final String clusterFileText;
 
   public ClusterGenerator(ClusterLayout layout, Map<Setting, Long> settings) {
+    this(layout, settings, ProtocolVersion.LATEST);
+  }
+
+  public ClusterGenerator(
+      ClusterLayout layout, Map<Setting, Long> settings, ProtocolVersion version) {
     settings.forEach(Setting::checkValue);
     ByteString clusterId = ByteString.copyFrom(generateBytes(ClusterFileReader.CLUSTER_ID_BYTES));
     authority = new CertificateAuthority(clusterId);
@@ -38,7 +44,8 @@ public final class ClusterGenerator {
             layout.groupCount(),
             members,
             layout.terminals(),
-            settings);
+            settings,
+            MembershipLog.createEmpty(version));
     clusterFileText = ClusterFileWriter.formatFile(config);
   }
 

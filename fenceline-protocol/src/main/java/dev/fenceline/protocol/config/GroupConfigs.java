@@ -2,6 +2,7 @@ package dev.fenceline.protocol.config;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.SignedChange;
@@ -44,7 +45,16 @@ public final class GroupConfigs {
               .setCoordinator(coordinator.index())
               .setTerminalBits(ByteString.copyFrom(bits.toByteArray())));
     }
+    if (file.getProtocolVersion().isRecorded()) {
+      config.setProtocolVersion(file.getProtocolVersion().getNumber());
+    }
     return config.setGeneration(file.getGeneration()).build();
+  }
+
+  public static ProtocolVersion getProtocolVersion(GroupConfig config) {
+    return config.getProtocolVersion() == 0
+        ? ProtocolVersion.V3
+        : ProtocolVersion.fromNumber(config.getProtocolVersion());
   }
 
   /** Returns {@code applied} after the next change, which the block's validation has verified. */
@@ -141,6 +151,15 @@ public final class GroupConfigs {
     }
     ClusterConfig file = MembershipChanges.applyChanges(clusterFile, applied.getChangesList());
     checkFixedEntries(createConfig(file, group), applied);
+    MembershipLog log = file.log().truncateTo(applied.getGeneration());
+    if (log.getProtocolVersion() != getProtocolVersion(applied)) {
+      throw new ConfigException(
+          "the cluster file has protocol_version=%d at generation=%d, but the group's state has %d. Undo the edit; only `fenceline cluster finalize-upgrade` changes the version"
+              .formatted(
+                  log.getProtocolVersion().getNumber(),
+                  applied.getGeneration(),
+                  getProtocolVersion(applied).getNumber()));
+    }
     Map<String, ClusterConfig.Terminal> terminals = new HashMap<>(file.terminals());
     terminals.keySet().retainAll(new HashSet<>(applied.getTerminalsList()));
     Map<Principal, ClusterConfig.Member> members = collectReplicas(file, applied.getGeneration());
@@ -162,7 +181,7 @@ public final class GroupConfigs {
         members,
         terminals,
         file.settings(),
-        file.log().truncateTo(applied.getGeneration()));
+        log);
   }
 
   private static Map<Principal, ClusterConfig.Member> collectReplicas(

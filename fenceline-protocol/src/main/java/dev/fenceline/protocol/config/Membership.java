@@ -55,6 +55,9 @@ public final class Membership {
       throw new ConfigException("the cluster file has another cluster_id or group count");
     }
     ClusterConfig extended = MembershipChanges.applyChanges(file, config.log().listChangesAfter(0));
+    if (!extended.log().truncateTo(config.getGeneration()).equals(config.log())) {
+      throw new ConfigException("the cluster file has an edited protocol_version");
+    }
     GroupConfigs.checkFixedEntries(
         GroupConfigs.createConfig(extended, 0), GroupConfigs.createConfig(config, 0));
     setConfig(extended.withSettings(config.settings()));

@@ -2,6 +2,7 @@ package dev.fenceline.protocol.config;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.config.ClusterConfig.Terminal;
 import dev.fenceline.protocol.crypto.Keyring;
@@ -11,6 +12,7 @@ import dev.fenceline.protocol.wire.MemberEntry;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.protocol.wire.TerminalAddition;
+import dev.fenceline.protocol.wire.VersionChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -55,6 +57,12 @@ public final class MembershipChanges {
                 .setGroup(group)
                 .setRestartEpoch(restartEpoch)
                 .setKeptSequence(keptSequence));
+  }
+
+  /** Returns the change that switches the cluster to {@code version}. */
+  public static MembershipChange.Builder createVersionChange(ProtocolVersion version) {
+    return MembershipChange.newBuilder()
+        .setVersion(VersionChange.newBuilder().setProtocolVersion(version.getNumber()));
   }
 
   /** Signs {@code change} as the next one of {@code config}. */
@@ -127,6 +135,7 @@ public final class MembershipChanges {
               .formatted(
                   change.getRestoreResumption().getRestore().getGroup(),
                   change.getRestoreResumption().getRestore().getRestartEpoch());
+      case VERSION -> "switch to protocol version " + change.getVersion().getProtocolVersion();
       case KIND_NOT_SET -> "unknown";
     };
   }

@@ -18,7 +18,8 @@ import java.util.TreeMap;
  * The JSON form of a membership log, in the cluster file and in a host's file of learned changes.
  */
 final class MembershipJson {
-  private static final int LEARNED_FILE_VERSION = 1;
+  /** Version 2 has a {@code VersionChange}, which release 0.2.0 would load and ignore. */
+  private static final int LEARNED_FILE_VERSION = 2;
 
   private MembershipJson() {}
 
@@ -55,9 +56,12 @@ final class MembershipJson {
   static String formatLearnedFile(ByteString clusterId, LearnedChanges learned) {
     ObjectNode entries = JsonNodeFactory.instance.objectNode();
     learned.fileEntries().forEach(entries::put);
+    boolean hasVersionChange =
+        learned.changes().stream()
+            .anyMatch(change -> MembershipLog.parseChange(change).hasVersion());
     return "{\n  \"version\": %d,\n  \"cluster_id\": \"%s\",\n  %s,\n  \"file_entries\": %s\n}\n"
         .formatted(
-            LEARNED_FILE_VERSION,
+            hasVersionChange ? LEARNED_FILE_VERSION : 1,
             Digests.formatHex(clusterId),
             formatChanges(learned.changes()),
             entries);

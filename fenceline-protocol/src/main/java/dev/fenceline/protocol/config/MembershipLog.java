@@ -3,6 +3,7 @@ package dev.fenceline.protocol.config;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.AcceptedRestore;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to a cluster, in order, and the keys that they retire. Immutable. */
 public final class MembershipLog {
-  public static final MembershipLog EMPTY = new MembershipLog(List.of(), Set.of(), Map.of());
 
   /** This many retired keys and the keys of 2 faulty members are a quorum. */
   public static final int EXPIRY_KEY_COUNT = Quorums.QUORUM - Quorums.MAX_FAULTY;
@@ -36,13 +36,36 @@ public final class MembershipLog {
   private final Map<Integer, List<Restore>> restoresByGroup = new HashMap<>();
   private final Map<Integer, Long> startedEpochsByGroup = new HashMap<>();
 
+  private final ProtocolVersion initialVersion;
+  private ProtocolVersion protocolVersion;
+
   private MembershipLog(
+      ProtocolVersion initialVersion,
       List<SignedChange> changes,
       Set<ByteString> retiredKeys,
       Map<Integer, List<KeyReplacement>> replacementsByGroup) {
+    this.initialVersion = initialVersion;
+    this.protocolVersion = initialVersion;
     this.changes = changes;
     this.retiredKeys = retiredKeys;
     this.replacementsByGroup = replacementsByGroup;
+  }
+
+  /** Returns the log of a cluster that was created with {@code initialVersion}. */
+  public static MembershipLog createEmpty(ProtocolVersion initialVersion) {
+    return new MembershipLog(initialVersion, List.of(), Set.of(), Map.of());
+  }
+
+  /** Returns the log whose {@code changes} have led to {@code protocolVersion}. */
+  static MembershipLog restoreLog(ProtocolVersion protocolVersion, List<SignedChange> changes) {
+    int raiseCount =
+        (int) changes.stream().filter(change -> parseChange(change).hasVersion()).count();
+    return createEmpty(ProtocolVersion.fromNumber(protocolVersion.getNumber() - raiseCount))
+        .appendChanges(changes);
+  }
+
+  public ProtocolVersion getProtocolVersion() {
+    return protocolVersion;
   }
 
   /** Returns the number of changes. */
@@ -204,16 +227,18 @@ public final class MembershipLog {
   MembershipLog truncateTo(int generation) {
     return generation == changes.size()
         ? this
-        : EMPTY.appendChanges(changes.subList(0, generation));
+        : createEmpty(initialVersion).appendChanges(changes.subList(0, generation));
   }
 
   /** Throws {@link ConfigException} unless each change follows the one before it. */
   MembershipLog appendChanges(List<SignedChange> appended) {
     var log =
         new MembershipLog(
+            initialVersion,
             new ArrayList<>(changes),
             new HashSet<>(retiredKeys),
             new HashMap<>(replacementsByGroup));
+    log.protocolVersion = protocolVersion;
     log.restoresByGroup.putAll(restoresByGroup);
     log.startedEpochsByGroup.putAll(startedEpochsByGroup);
     appended.forEach(log::addChange);
@@ -244,7 +269,18 @@ public final class MembershipLog {
     } else if (change.hasRestoreStart()) {
       RestoreStart start = change.getRestoreStart();
       startedEpochsByGroup.merge(start.getGroup(), start.getRestartEpoch(), Math::max);
+    } else if (change.hasVersion()) {
+      raiseVersion(change.getVersion().getProtocolVersion());
     }
+  }
+
+  private void raiseVersion(int number) {
+    if (number != protocolVersion.getNumber() + 1 || protocolVersion == ProtocolVersion.LATEST) {
+      throw new ConfigException(
+          "cannot change protocol_version=%d to %d: a change raises it by 1, and this release supports at most %d"
+              .formatted(protocolVersion.getNumber(), number, ProtocolVersion.LATEST.getNumber()));
+    }
+    protocolVersion = ProtocolVersion.fromNumber(number);
   }
 
   private void addRestore(AcceptedRestore accepted) {
@@ -292,7 +328,9 @@ public final class MembershipLog {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof MembershipLog log && changes.equals(log.changes);
+    return other instanceof MembershipLog log
+        && initialVersion == log.initialVersion
+        && changes.equals(log.changes);
   }
 
   @Override

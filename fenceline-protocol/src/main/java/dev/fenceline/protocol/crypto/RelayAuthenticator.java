@@ -3,6 +3,7 @@ package dev.fenceline.protocol.crypto;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
@@ -41,7 +42,8 @@ public final class RelayAuthenticator {
   }
 
   /** Returns an incoming frame, or null if it is forged, replayed, out of order or malformed. */
-  public @Nullable Frame verifyFrame(long sequence, ByteString frame, ByteString tag) {
+  public @Nullable Frame verifyFrame(
+      long sequence, ByteString frame, ByteString tag, ProtocolVersion version) {
     if (sequence <= receivedSequence
         || !MessageDigest.isEqual(
             computeTag(!isClient, sequence, computeFrameDigest(frame)), tag.toByteArray())) {
@@ -51,7 +53,8 @@ public final class RelayAuthenticator {
     try {
       return FrameLimits.parseFrame(
           isClient ? SenderRole.REPLICA_SERVER : SenderRole.COORDINATOR,
-          ByteStrings.getArray(frame));
+          ByteStrings.getArray(frame),
+          version);
     } catch (InvalidProtocolBufferException exception) {
       return null;
     }

@@ -33,6 +33,12 @@ public final class FieldRule {
   final String name;
   final int maxBytes;
 
+  /** The first protocol version that has the field, or 0. */
+  final int sinceVersion;
+
+  /** The highest {@link #sinceVersion} of the field and of the fields in its content. */
+  final int maxSinceVersion;
+
   private final int maxCount;
 
   FieldRule(FieldDescriptor field, @Nullable MessageLimits content) {
@@ -49,6 +55,8 @@ public final class FieldRule {
     maxCount = limit.getCount() == 0 ? Integer.MAX_VALUE : limit.getCount();
 
     maxBytes = getMaxBytes(field);
+    sinceVersion = limit.getSinceVersion();
+    maxSinceVersion = Math.max(sinceVersion, content == null ? 0 : content.getMaxSinceVersion());
   }
 
   public static FieldLimit getLimit(FieldDescriptor field) {

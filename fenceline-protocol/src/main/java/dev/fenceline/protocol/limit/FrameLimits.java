@@ -3,6 +3,7 @@ package dev.fenceline.protocol.limit;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
 
@@ -60,13 +61,13 @@ public final class FrameLimits {
   }
 
   /** Throws if {@code bytes} is malformed, exceeds a limit or has a kind of another role. */
-  public static void checkFrame(SenderRole role, byte[] bytes)
+  public static void checkFrame(SenderRole role, byte[] bytes, ProtocolVersion version)
       throws InvalidProtocolBufferException {
     if (bytes.length < KIND_BYTES) {
       throw new InvalidProtocolBufferException("the frame has no kind");
     }
     checkKind(role, bytes[0], bytes[1], bytes.length);
-    LIMITS.checkMessage(CodedInputStream.newInstance(bytes));
+    LIMITS.checkMessage(CodedInputStream.newInstance(bytes), version);
   }
 
   public static boolean isKindAllowed(SenderRole role, Frame frame) {
@@ -80,9 +81,9 @@ public final class FrameLimits {
   }
 
   /** Parses a frame that passes {@link #checkFrame}. */
-  public static Frame parseFrame(SenderRole role, byte[] bytes)
+  public static Frame parseFrame(SenderRole role, byte[] bytes, ProtocolVersion version)
       throws InvalidProtocolBufferException {
-    checkFrame(role, bytes);
+    checkFrame(role, bytes, version);
     return Frame.parseFrom(bytes);
   }
 }

@@ -1,14 +1,17 @@
 package dev.fenceline.protocol.limit;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.wire.SenderRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class MessageLimits {
   private final String typeName;
   private final @Nullable FieldRule[] rulesByNumber;
+  private final int maxSinceVersion;
 
   private MessageLimits(Descriptor type, Map<Descriptor, MessageLimits> compiledTypes) {
     typeName = type.getName();
@@ -34,6 +38,11 @@ public final class MessageLimits {
       }
       rulesByNumber[field.getNumber()] = new FieldRule(field, compiledTypes.get(contentType));
     }
+    maxSinceVersion =
+        Arrays.stream(rulesByNumber)
+            .mapToInt(rule -> rule == null ? 0 : rule.maxSinceVersion)
+            .max()
+            .orElse(0);
   }
 
   public static MessageLimits compileType(Descriptor type) {
@@ -42,12 +51,14 @@ public final class MessageLimits {
 
   /**
    * Reads {@code input} to its end, and returns its number of length-delimited values, each of
-   * which the parser makes an object. Throws if it is malformed or exceeds a limit.
+   * which the parser makes an object. Throws if it is malformed, exceeds a limit or has a field
+   * that {@code version} lacks.
    */
-  public int checkMessage(CodedInputStream input) throws InvalidProtocolBufferException {
+  public int checkMessage(CodedInputStream input, ProtocolVersion version)
+      throws InvalidProtocolBufferException {
     int valueCount;
     try {
-      valueCount = checkFields(input);
+      valueCount = checkFields(input, version.getNumber());
     } catch (InvalidProtocolBufferException exception) {
       throw exception;
     } catch (IOException exception) {
@@ -59,6 +70,45 @@ public final class MessageLimits {
               .formatted(typeName, valueCount, Limits.MAX_VALUES_PER_MESSAGE));
     }
     return valueCount;
+  }
+
+  /**
+   * Returns whether {@code message} has a field that only a version after {@code version} has. It
+   * checks no limit, because a certified message may have been accepted under other limits.
+   */
+  public boolean hasLaterField(ByteString message, ProtocolVersion version) {
+    try {
+      return maxSinceVersion > version.getNumber()
+          && hasLaterField(message.newCodedInput(), version.getNumber());
+    } catch (IOException exception) {
+      // Only releases without limits have certified malformed content, and those had no such field.
+      return false;
+    }
+  }
+
+  private boolean hasLaterField(CodedInputStream input, int version) throws IOException {
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      FieldRule rule = findRule(WireFormat.getTagFieldNumber(tag));
+      if (rule == null
+          || rule.maxSinceVersion <= version
+          || rule.wireType != WireFormat.getTagWireType(tag)) {
+        input.skipField(tag);
+        continue;
+      }
+      if (rule.content == null || rule.sinceVersion > version) {
+        return true;
+      }
+      int outerLimit = input.pushLimit(input.readRawVarint32());
+      if (rule.content.hasLaterField(input, version)) {
+        return true;
+      }
+      input.popLimit(outerLimit);
+    }
+    return false;
+  }
+
+  int getMaxSinceVersion() {
+    return maxSinceVersion;
   }
 
   /** Returns whether the type has the field, and {@code role} is not among its senders. */
@@ -80,13 +130,18 @@ public final class MessageLimits {
     return rule;
   }
 
-  private int checkFields(CodedInputStream input) throws IOException {
+  private int checkFields(CodedInputStream input, int version) throws IOException {
     int valueCount = 0;
     int previousTag = 0;
     int occurrenceCount = 0;
     int oneofMask = 0;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       FieldRule rule = getRule(tag);
+      if (rule.sinceVersion > version) {
+        throw new InvalidProtocolBufferException(
+            "%s needs protocol_version=%d; the cluster has %d"
+                .formatted(rule.name, rule.sinceVersion, version));
+      }
       if (tag < previousTag
           || (tag == previousTag && !rule.hasTagPerElement)
           || (oneofMask & rule.oneofBit) != 0) {
@@ -97,7 +152,7 @@ public final class MessageLimits {
       previousTag = tag;
       oneofMask |= rule.oneofBit;
       if (rule.wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-        valueCount += 1 + checkValue(rule, input);
+        valueCount += 1 + checkValue(rule, input, version);
       } else {
         input.skipField(tag);
       }
@@ -106,7 +161,8 @@ public final class MessageLimits {
   }
 
   /** Returns the number of length-delimited values within the next one. */
-  private static int checkValue(FieldRule rule, CodedInputStream input) throws IOException {
+  private static int checkValue(FieldRule rule, CodedInputStream input, int version)
+      throws IOException {
     int byteCount = input.readRawVarint32();
     rule.checkSize(byteCount);
     if (rule.content == null && rule.packedElementTag == 0) {
@@ -116,7 +172,7 @@ public final class MessageLimits {
     int outerLimit = input.pushLimit(byteCount);
     int valueCount = 0;
     if (rule.content != null) {
-      valueCount = rule.content.checkFields(input);
+      valueCount = rule.content.checkFields(input, version);
     } else {
       for (int elementCount = 1; !input.isAtEnd(); elementCount++) {
         rule.checkCount(elementCount);

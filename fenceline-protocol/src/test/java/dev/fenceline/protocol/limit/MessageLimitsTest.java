@@ -10,6 +10,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.sun.management.ThreadMXBean;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Block;
@@ -152,7 +153,9 @@ class MessageLimitsTest {
   })
   void rejectsANoncanonicalEncoding(String description, String hex, String typeName) {
     assertThatThrownBy(
-            () -> FrameLimits.checkFrame(SenderRole.GROUP_PEER, HexFormat.of().parseHex(hex)))
+            () ->
+                FrameLimits.checkFrame(
+                    SenderRole.GROUP_PEER, HexFormat.of().parseHex(hex), ProtocolVersion.LATEST))
         .as(description)
         .hasMessageStartingWith(typeName + " has a misordered, unknown or redundant field");
   }
@@ -174,19 +177,23 @@ class MessageLimitsTest {
         .getProposalBuilder()
         .addAllReports(Collections.nCopies(2_000_000, EpochReport.getDefaultInstance()));
     byte[] bytes = frame.build().toByteArray();
-    assertThatThrownBy(() -> FrameLimits.parseFrame(SenderRole.GROUP_PEER, bytes))
+    assertThatThrownBy(
+            () -> FrameLimits.parseFrame(SenderRole.GROUP_PEER, bytes, ProtocolVersion.LATEST))
         .hasMessage("Proposal.reports has more than 5 elements");
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    Throwable failure = catchThrowable(() -> FrameLimits.parseFrame(SenderRole.GROUP_PEER, bytes));
+    Throwable failure =
+        catchThrowable(
+            () -> FrameLimits.parseFrame(SenderRole.GROUP_PEER, bytes, ProtocolVersion.LATEST));
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(64 << 10);
     assertThat(failure).isInstanceOf(InvalidProtocolBufferException.class);
   }
 
   private static Frame parseFrame(Frame.Builder frame) throws InvalidProtocolBufferException {
-    return FrameLimits.parseFrame(SenderRole.GROUP_PEER, frame.build().toByteArray());
+    return FrameLimits.parseFrame(
+        SenderRole.GROUP_PEER, frame.build().toByteArray(), ProtocolVersion.LATEST);
   }
 
   private static FieldLimit getLimit(Descriptor type, String fieldName) {

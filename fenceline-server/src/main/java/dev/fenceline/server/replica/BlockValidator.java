@@ -61,7 +61,7 @@ final class BlockValidator {
             "the leader's cluster file differs from this replica's");
       }
       RulesVersion rules = RulesVersion.decodeVersion(payload.getRulesVersion());
-      if (!isTrusted && rules != RulesVersion.CURRENT) {
+      if (!isTrusted && rules != RulesVersion.NAMED_IN_BLOCKS) {
         return new Application.Validation.Invalid("the block has the outdated rules " + rules);
       }
       if (!isTrusted && payload.getRestartEpoch() != restoreStatus.getRestartEpoch()) {

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
@@ -13,6 +14,7 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -131,10 +133,18 @@ final class ConfigService {
         : ReceiptPin.getDefaultInstance();
   }
 
-  /** Lists the requests for the next changes that the group has not applied. */
+  /**
+   * Lists the requests for the next changes that the group has not applied. A {@code VersionChange}
+   * ends the list, because the changes after it need the rules of a later block.
+   */
   List<Request> listPendingRequests() {
-    return membership.getConfig().log().listChangesAfter(getGeneration()).stream()
-        .limit(MAX_CHANGES_PER_BATCH)
+    List<SignedChange> pending = membership.getConfig().log().listChangesAfter(getGeneration());
+    long earlierCount =
+        pending.stream()
+            .takeWhile(change -> !MembershipLog.parseChange(change).hasVersion())
+            .count();
+    return pending.stream()
+        .limit(Math.min(earlierCount + 1, MAX_CHANGES_PER_BATCH))
         .map(change -> Request.newBuilder().setMembershipChange(change).build())
         .toList();
   }

@@ -93,7 +93,8 @@ final class InputParser {
 
   private ParsedPayload parseProposedPayload(ByteString bytes) {
     try {
-      PAYLOAD_LIMITS.checkMessage(bytes.newCodedInput());
+      PAYLOAD_LIMITS.checkMessage(
+          bytes.newCodedInput(), membership.getConfig().getProtocolVersion());
       BlockPayload message = BlockContent.parsePayload(bytes);
       List<ParsedBatch> batches = new ArrayList<>(message.getBatchesCount());
       BlockSize size = new BlockSize();

@@ -220,7 +220,12 @@ final class RelayService {
     if (session == null || tag.isEmpty()) {
       return;
     }
-    Frame frame = session.authenticator.verifyFrame(request.getSequence(), request.getFrame(), tag);
+    Frame frame =
+        session.authenticator.verifyFrame(
+            request.getSequence(),
+            request.getFrame(),
+            tag,
+            environment.membership().getConfig().getProtocolVersion());
     if (frame != null && (frame.hasLaunch() || frame.hasRead())) {
       RelayedConnection connection = session.connectionsByRelay[relayIndex];
       if (connection == null) {

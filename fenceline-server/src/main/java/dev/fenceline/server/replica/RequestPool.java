@@ -216,7 +216,7 @@ final class RequestPool {
         () -> batches,
         parts,
         config,
-        RulesVersion.CURRENT,
+        RulesVersion.NAMED_IN_BLOCKS,
         restartEpoch);
   }
 
@@ -226,7 +226,7 @@ final class RequestPool {
         List::of,
         List.of(),
         config,
-        RulesVersion.CURRENT,
+        RulesVersion.NAMED_IN_BLOCKS,
         restartEpoch);
   }
 
@@ -234,7 +234,7 @@ final class RequestPool {
       @Nullable GroupConfig config, long restartEpoch) {
     BlockPayload.Builder payload =
         BlockPayload.newBuilder()
-            .setRulesVersion(RulesVersion.CURRENT.getCode())
+            .setRulesVersion(RulesVersion.NAMED_IN_BLOCKS.getCode())
             .setRestartEpoch(restartEpoch);
     if (config != null) {
       payload.setConfig(config);

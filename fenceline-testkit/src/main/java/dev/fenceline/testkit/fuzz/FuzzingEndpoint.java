@@ -73,7 +73,8 @@ public final class FuzzingEndpoint implements Endpoint {
       return;
     }
     try {
-      FrameLimits.checkFrame(role, frame.toByteArray());
+      FrameLimits.checkFrame(
+          role, frame.toByteArray(), environment.membership().getConfig().getProtocolVersion());
       if (connection.send(frame)) {
         sentKinds.add(frame.getKindCase());
         sentFrameCount++;

@@ -2,8 +2,10 @@ package dev.fenceline.testkit.simulation;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.byzantine.FaultyCoordinator;
@@ -29,8 +31,29 @@ public record ClusterPlan(
     NetworkProfile network,
     long maxSyncNanos,
     Map<Principal, FaultyBehavior> liars,
-    Set<FaultyCoordinator.Behavior> faultyCoordinator) {
+    Set<FaultyCoordinator.Behavior> faultyCoordinator,
+    ProtocolVersion initialVersion) {
   public static final String TERMINAL = "T01";
+
+  /** Creates the plan of a cluster that starts with the latest protocol version. */
+  public ClusterPlan(
+      int groupCount,
+      int coordinatorCount,
+      Map<Setting, Long> settings,
+      NetworkProfile network,
+      long maxSyncNanos,
+      Map<Principal, FaultyBehavior> liars,
+      Set<FaultyCoordinator.Behavior> faultyCoordinator) {
+    this(
+        groupCount,
+        coordinatorCount,
+        settings,
+        network,
+        maxSyncNanos,
+        liars,
+        faultyCoordinator,
+        ProtocolVersion.LATEST);
+  }
 
   /** Returns a plan with default settings and no liars. */
   public static ClusterPlan createDefault(int groupCount) {
@@ -42,14 +65,40 @@ public record ClusterPlan(
     Map<Setting, Long> changed = new TreeMap<>(settings);
     changed.put(setting, value);
     return new ClusterPlan(
-        groupCount, coordinatorCount, changed, network, maxSyncNanos, liars, faultyCoordinator);
+        groupCount,
+        coordinatorCount,
+        changed,
+        network,
+        maxSyncNanos,
+        liars,
+        faultyCoordinator,
+        initialVersion);
   }
 
   public ClusterPlan withLiar(Principal replica, FaultyBehavior behavior) {
     Map<Principal, FaultyBehavior> changed = new LinkedHashMap<>(liars);
     changed.put(replica, behavior);
     return new ClusterPlan(
-        groupCount, coordinatorCount, settings, network, maxSyncNanos, changed, faultyCoordinator);
+        groupCount,
+        coordinatorCount,
+        settings,
+        network,
+        maxSyncNanos,
+        changed,
+        faultyCoordinator,
+        initialVersion);
+  }
+
+  public ClusterPlan withInitialVersion(ProtocolVersion version) {
+    return new ClusterPlan(
+        groupCount,
+        coordinatorCount,
+        settings,
+        network,
+        maxSyncNanos,
+        liars,
+        faultyCoordinator,
+        version);
   }
 
   public static String getZone(int group) {
@@ -86,7 +135,8 @@ public record ClusterPlan(
         groupCount,
         members,
         Map.of(TERMINAL, new ClusterConfig.Terminal(groups, zones)),
-        settings);
+        settings,
+        MembershipLog.createEmpty(initialVersion));
   }
 
   /** Simulated signatures use no keys, so a member's name stands for its key. */

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
@@ -12,12 +13,14 @@ import dev.fenceline.testkit.simulation.world.Host;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One principal of a simulated cluster, across the restarts of its process. */
 public abstract class Node {
   final SimulatedCluster cluster;
   private final Principal principal;
   private List<SignedChange> learnedChanges = List.of();
+  private @Nullable Membership lastMembership;
 
   Node(SimulatedCluster cluster, Principal principal) {
     this.cluster = cluster;
@@ -50,6 +53,7 @@ public abstract class Node {
       cluster.getTrace().recordEvent(() -> principal + " starts");
       SimulatedProcess process = cluster.getNetwork().startProcess(principal);
       Membership membership = loadMembership();
+      lastMembership = membership;
       Keyring keyring = cluster.createKeyring(principal, membership);
       process.setMembership(membership, keyring);
       process.setEndpoint(
@@ -70,6 +74,12 @@ public abstract class Node {
       membership.restoreChanges(operatorLog.listChangesAfter(0));
     }
     return membership;
+  }
+
+  /** Returns the protocol version that the node's last process has known. */
+  public final ProtocolVersion getLearnedVersion() {
+    return (lastMembership == null ? cluster.getConfig() : lastMembership.getConfig())
+        .getProtocolVersion();
   }
 
   public final int getLearnedGeneration() {

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Membership;
@@ -65,7 +66,8 @@ public final class SimulatedCluster {
             queue, config.members().keySet(), plan.network(), random.split(), trace);
     monitor = new Monitor(config, plan.liars().keySet(), replica -> getReplica(replica).getLog());
     network.addFilter(monitor.getFrameObserver());
-    network.addFilter(new FrameLimitMonitor(replica -> getReplica(replica).isLiar()));
+    network.addFilter(
+        new FrameLimitMonitor(replica -> getReplica(replica).isLiar(), this::getSenderVersion));
     signatures = new SignatureRegistry(monitor::observeStatement);
     network.addFilter(
         new SignatureMonitor(
@@ -80,6 +82,14 @@ public final class SimulatedCluster {
     consumer = new ConsumerNode(this, Principal.ofConsumer(0));
     queue.schedule(0, () -> listNodes().forEach(Node::start));
     runFor(Duration.ZERO);
+  }
+
+  /** Tests script other principals without a node, so those have the operator's version. */
+  private ProtocolVersion getSenderVersion(Principal sender) {
+    ReplicaNode replica = replicas.get(sender);
+    return replica == null
+        ? membership.getConfig().getProtocolVersion()
+        : replica.getLearnedVersion();
   }
 
   public ClusterPlan getPlan() {

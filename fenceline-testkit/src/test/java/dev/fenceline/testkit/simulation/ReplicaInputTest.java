@@ -12,6 +12,7 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -116,7 +117,9 @@ class ReplicaInputTest {
         .addAllLaunches(
             Collections.nCopies(Limits.MAX_LAUNCHES_PER_BATCH + 1, Launch.getDefaultInstance()));
     assertThatThrownBy(
-            () -> FrameLimits.checkFrame(SenderRole.COORDINATOR, flood.build().toByteArray()))
+            () ->
+                FrameLimits.checkFrame(
+                    SenderRole.COORDINATOR, flood.build().toByteArray(), ProtocolVersion.LATEST))
         .hasMessage("LaunchBatch.launches has more than 4096 elements");
 
     for (ByteString records :

@@ -5,6 +5,7 @@ import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
@@ -43,6 +44,7 @@ public final class GroupSession {
   public final List<ReadBacklog> readBacklogs;
 
   private final Relay relay;
+  private final Membership membership;
   private final BatchAuthenticator authenticator;
   private final ForkDetector forkDetector;
   private @Nullable LaunchHandler launchHandler;
@@ -71,6 +73,7 @@ public final class GroupSession {
             .map(connection -> new ReadBacklog(ticker, environment.random()))
             .toList();
     this.relay = new Relay(environment.random());
+    this.membership = environment.membership();
 
     this.router =
         new Router(environment.scheduler(), connections, view, health, relay, relayPolicy);
@@ -158,7 +161,7 @@ public final class GroupSession {
 
   /** The relay may have delayed the reply, so it must not lower the replica's epoch. */
   private void onRelayReply(RelayReply reply) {
-    Frame frame = relay.unwrapReply(reply);
+    Frame frame = relay.unwrapReply(reply, membership.getConfig().getProtocolVersion());
     if (frame == null) {
       return;
     }

@@ -30,6 +30,7 @@ public final class RefusalTally {
           DATE_OUT_OF_RETENTION,
           DISK_FULL,
           RESTORE_PENDING,
+          UPGRADE_PENDING,
           EFFECTS_LOST ->
           false;
       default -> true;
@@ -46,6 +47,7 @@ public final class RefusalTally {
           case DISK_FULL -> FencelineException.Code.DISK_FULL;
           case EFFECTS_LOST -> FencelineException.Code.EFFECTS_LOST;
           case RESTORE_PENDING -> FencelineException.Code.RESTORE_PENDING;
+          case UPGRADE_PENDING -> FencelineException.Code.UPGRADE_PENDING;
           default -> FencelineException.Code.UNAVAILABLE;
         };
     return new FencelineException(

@@ -2,6 +2,7 @@ package dev.fenceline.client.internal.group;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.crypto.Keyring;
@@ -90,12 +91,12 @@ final class Relay {
   }
 
   /** Returns the frame in {@code reply}, or null unless the replica that it names has sent it. */
-  @Nullable Frame unwrapReply(RelayReply reply) {
+  @Nullable Frame unwrapReply(RelayReply reply, ProtocolVersion version) {
     int index = reply.getReplicaIndex();
     RelayAuthenticator authenticator =
         index >= 0 && index < Quorums.GROUP_SIZE ? authenticators[index] : null;
     return authenticator == null
         ? null
-        : authenticator.verifyFrame(reply.getSequence(), reply.getFrame(), reply.getTag());
+        : authenticator.verifyFrame(reply.getSequence(), reply.getFrame(), reply.getTag(), version);
   }
 }

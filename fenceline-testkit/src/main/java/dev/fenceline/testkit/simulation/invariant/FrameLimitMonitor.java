@@ -2,10 +2,12 @@ package dev.fenceline.testkit.simulation.invariant;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -14,10 +16,14 @@ import java.util.function.Predicate;
  */
 public final class FrameLimitMonitor implements SimulatedNetwork.FrameFilter {
   private final Predicate<Principal> isByzantineReplica;
+  private final Function<Principal, ProtocolVersion> getSenderVersion;
   private Frame lastAcceptedFrame = Frame.getDefaultInstance();
   private SenderRole lastAcceptedRole = SenderRole.SENDER_ROLE_UNSPECIFIED;
 
-  public FrameLimitMonitor(Predicate<Principal> isByzantineReplica) {
+  public FrameLimitMonitor(
+      Predicate<Principal> isByzantineReplica,
+      Function<Principal, ProtocolVersion> getSenderVersion) {
+    this.getSenderVersion = getSenderVersion;
     this.isByzantineReplica = isByzantineReplica;
   }
 
@@ -33,7 +39,7 @@ public final class FrameLimitMonitor implements SimulatedNetwork.FrameFilter {
       return true;
     }
     try {
-      FrameLimits.checkFrame(role, frame.toByteArray());
+      FrameLimits.checkFrame(role, frame.toByteArray(), getSenderVersion.apply(sender));
     } catch (InvalidProtocolBufferException exception) {
       if (isReplica && !isByzantineReplica.test(sender)) {
         throw new IllegalStateException(

@@ -1,0 +1,64 @@
+package dev.fenceline.protocol;
+
+import dev.fenceline.protocol.wire.ErrorCode;
+
+/**
+ * The version of a cluster's frames, rules and files. The membership log holds it, and only the
+ * operator raises it. A release runs its own version and the previous one. See docs/upgrades.md.
+ */
+public enum ProtocolVersion {
+  /** The version of release 0.2.0. Files of earlier releases count as this version too. */
+  V3(RulesVersion.V3),
+  V4(RulesVersion.V4);
+
+  /** The version of a new cluster, and the highest that this release supports. */
+  public static final ProtocolVersion LATEST = V4;
+
+  private final RulesVersion rules;
+
+  ProtocolVersion(RulesVersion rules) {
+    this.rules = rules;
+  }
+
+  /** Throws {@link IllegalArgumentException} if this release does not support {@code number}. */
+  public static ProtocolVersion fromNumber(int number) {
+    for (ProtocolVersion version : values()) {
+      if (version.getNumber() == number) {
+        return version;
+      }
+    }
+    throw new IllegalArgumentException(
+        "protocol_version=%d is not supported; this release runs versions %d to %d"
+            .formatted(number, V3.getNumber(), LATEST.getNumber()));
+  }
+
+  public int getNumber() {
+    return rules.getCode();
+  }
+
+  public RulesVersion getRules() {
+    return rules;
+  }
+
+  public boolean isAtLeast(ProtocolVersion other) {
+    return getNumber() >= other.getNumber();
+  }
+
+  /** Throws {@code UPGRADE_PENDING} if {@code feature} needs a later version than this one. */
+  public void checkFeature(String feature, ProtocolVersion required) throws RefusalException {
+    if (!isAtLeast(required)) {
+      throw new RefusalException(ErrorCode.UPGRADE_PENDING, required.describeRequirement(feature));
+    }
+  }
+
+  /** Returns the message of {@code UPGRADE_PENDING} for a feature that needs this version. */
+  public String describeRequirement(String feature) {
+    return "%s needs protocol_version=%d. Once every member runs this release, run `fenceline cluster finalize-upgrade --version %d`"
+        .formatted(feature, getNumber(), getNumber());
+  }
+
+  /** Returns whether files and a group's configuration state the version. 0.2.0 refuses those. */
+  public boolean isRecorded() {
+    return isAtLeast(V4);
+  }
+}
