@@ -8,6 +8,7 @@ import dev.fenceline.gateway.api.DecisionRoutes;
 import dev.fenceline.gateway.api.ResourceRoutes;
 import dev.fenceline.gateway.effects.EffectRoutes;
 import dev.fenceline.gateway.http.HttpServer;
+import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
 import dev.fenceline.gateway.status.BranchLog;
@@ -115,30 +116,38 @@ public final class Gateway implements AutoCloseable {
 
   /** Closes the gateway once its requests have completed, or have had their default timeout. */
   public void drainAndClose() {
-    router.markDraining();
-    new CompletableFuture<Void>()
-        .completeOnTimeout(null, ARRIVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
-    router.markStopping();
-    server.close();
     // With a retired key, no request can complete.
     if (!retirement.isDone()) {
+      router.markDraining();
+      new CompletableFuture<Void>()
+          .completeOnTimeout(null, ARRIVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+      router.markStopping(Problem.createStopping());
+      server.close();
       server.awaitResponses(ClientOptions.DEFAULTS.timeout());
     }
-    closeClients();
+    close();
   }
 
   /** Running commits are answered with {@code UNKNOWN}. */
   @Override
   public void close() {
-    router.markStopping();
+    Problem cause =
+        retirement
+            .thenApply(
+                failure ->
+                    Problem.fromCode(
+                        "UNAVAILABLE", "the gateway is stopping: " + failure.getMessage()))
+            .getNow(Problem.createStopping());
+    router.markStopping(cause);
     server.close();
+    effectRoutes.endStreams(cause);
     closeClients();
   }
 
   private void closeClients() {
     statusRoutes.close();
-    effectRoutes.close();
+
     ledger.close();
     client.close();
   }

@@ -28,7 +28,8 @@ final class FailureCauses {
       return "connection refused or no route, so the peer is down or the address is stale";
     }
     if (failure instanceof PeerRefusedException || failure instanceof DecoderException) {
-      return String.valueOf(failure.getMessage());
+      // The message can quote a faulty peer.
+      return String.valueOf(failure.getMessage()).replaceAll("\\P{Print}", "?");
     }
     if (wasEstablished) {
       return "the connection was closed or reset";

@@ -119,8 +119,11 @@ final class PersistentConnection extends AbstractConnection {
     } else {
       return;
     }
-    failureCause = FailureCauses.describeClosure(session, session.equals(getSession()));
-    context.logClosure(peer.toString(), session);
+    String cause = FailureCauses.describeClosure(session, session.equals(getSession()));
+    if (!cause.equals(failureCause)) {
+      failureCause = cause;
+      context.logClosure(peer.toString(), session);
+    }
     scheduleRedial();
   }
 

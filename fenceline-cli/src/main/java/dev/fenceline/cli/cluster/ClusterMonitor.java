@@ -49,7 +49,8 @@ final class ClusterMonitor implements AutoCloseable {
           new ReplicaReport(
               replicas.get(index),
               findPid(directory, replicas.get(index)),
-              replies.get(index).getNow(Optional.empty())));
+              replies.get(index).getNow(Optional.empty()),
+              getProbe(replicas.get(index)).findFailureCause(replicas.get(index))));
     }
     return reports;
   }

@@ -11,8 +11,13 @@ import java.util.OptionalLong;
  *
  * @param pid empty unless its process runs on this host
  * @param status its own account; empty if it did not answer
+ * @param connectionFailure why the connection to it failed
  */
-public record ReplicaReport(Principal replica, OptionalLong pid, Optional<ReplicaStatus> status) {
+public record ReplicaReport(
+    Principal replica,
+    OptionalLong pid,
+    Optional<ReplicaStatus> status,
+    Optional<String> connectionFailure) {
   /** A replica whose process has started but does not answer yet counts as {@code DOWN}. */
   public enum State {
     ACTIVE,

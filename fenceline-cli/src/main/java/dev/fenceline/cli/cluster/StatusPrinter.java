@@ -84,6 +84,7 @@ final class StatusPrinter {
               .put("pid", boxPid(report.pid()))
               .put("state", report.getState().name())
               .put("recovery_cause", findRecoveryCause(report).orElse(null))
+              .put("connection_failure", report.connectionFailure().orElse(null))
               .put("epoch", status.getEpoch())
               .put("is_leader", status.getIsLeader())
               .put("config_generation", status.getConfigGeneration())
@@ -194,6 +195,7 @@ final class StatusPrinter {
     Map<String, StringJoiner> replicasByCause = new LinkedHashMap<>();
     for (ReplicaReport report : reports) {
       findRecoveryCause(report)
+          .or(report::connectionFailure)
           .map(cause -> replicasByCause.computeIfAbsent(cause, _ -> new StringJoiner(", ")))
           .ifPresent(replicas -> replicas.add(report.replica().toString()));
     }

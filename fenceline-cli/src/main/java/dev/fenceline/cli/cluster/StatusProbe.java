@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Asks replicas for their status, as one principal. */
 final class StatusProbe implements Endpoint, AutoCloseable {
@@ -21,6 +22,8 @@ final class StatusProbe implements Endpoint, AutoCloseable {
   private final NettyNode node;
   private final Map<Principal, CompletableFuture<Optional<ReplicaStatus>>> pendingReplies =
       new HashMap<>();
+
+  private final Map<Principal, String> failureCauses = new ConcurrentHashMap<>();
 
   StatusProbe(ClusterDirectory directory, Principal principal) {
     node = new NettyNode(directory, principal);
@@ -38,8 +41,14 @@ final class StatusProbe implements Endpoint, AutoCloseable {
         });
   }
 
+  /** Returns why the last connection to {@code replica} failed, unless a later one succeeded. */
+  Optional<String> findFailureCause(Principal replica) {
+    return Optional.ofNullable(failureCauses.get(replica));
+  }
+
   @Override
   public void onConnected(Connection connection) {
+    failureCauses.remove(connection.getPeer());
     connection.send(REQUEST);
   }
 
@@ -52,6 +61,7 @@ final class StatusProbe implements Endpoint, AutoCloseable {
 
   @Override
   public void onDisconnected(Connection connection) {
+    failureCauses.compute(connection.getPeer(), (_, _) -> connection.getFailureCause());
     // The next request dials at once, instead of waiting for the backoff.
     connection.close();
     completeRequest(connection, Optional.empty());

@@ -110,7 +110,7 @@ final class EffectStreamIT {
     appendBlocks(1, 1);
     for (StreamSource source : sources) {
       var reportCount = new AtomicInteger();
-      source.setStatusFilter(status -> reportQueuedCommit(status, reportCount.incrementAndGet()));
+      source.setStatusFilter(status -> reportQueuedCommit(status, reportCount));
     }
     try (Stream<String> lines = caller.openStream(ROUTE + "now")) {
       assertThat(lines.filter(line -> line.startsWith("id: ")).findFirst().orElseThrow())
@@ -118,13 +118,14 @@ final class EffectStreamIT {
     }
   }
 
-  /** Block 2 applies the commit, once a replica has been asked twice. */
-  private synchronized void reportQueuedCommit(ReplicaStatus.Builder status, int reportCount) {
-    if (status.getExecutedSequence() == 1) {
+  /** Block 2 applies the commit, once a replica has reported it twice. */
+  private synchronized void reportQueuedCommit(
+      ReplicaStatus.Builder status, AtomicInteger reportCount) {
+    if (status.hasSettlement() && status.getExecutedSequence() == 1) {
       status.getSettlementBuilder().setTimestamp(1).setOldestUnsettledTimestamp(1);
-    }
-    if (reportCount == 2 && group.getHeadSequence() == 1) {
-      group.appendBlock();
+      if (reportCount.incrementAndGet() == 2 && group.getHeadSequence() == 1) {
+        group.appendBlock();
+      }
     }
   }
 

@@ -66,7 +66,13 @@ final class HealthIT {
 
       assertThat(readEvent(lines, "stalled")).contains("\"group\":0", "connection refused");
       assertThat(runCommand("cluster", "status", "--directory", root).getOutput())
-          .contains("ALARM: group=0 has no working quorum: 7 replicas do not answer");
+          .contains(
+              "ALARM: group=0 has no working quorum: 7 replicas do not answer",
+              "connection refused");
+      assertThat(gateway.getJson("/v1/status").get("alarms").toString())
+          .contains("connection refused");
+      assertThat(gateway.getJson("/v1/effects?terminal=T01", 503).toString())
+          .contains("connection refused");
       assertFailure(checkHealth(1), "group=0 has no working quorum");
       await()
           .atMost(Duration.ofMinutes(1))
@@ -126,6 +132,14 @@ final class HealthIT {
           .asString(StandardCharsets.UTF_8)
           .startsWith("HTTP/1.1 200")
           .contains("connection: close", "COMMITTED");
+    }
+  }
+
+  @Test
+  void tellsAStreamThatTheGatewayIsStopping() throws Exception {
+    try (Stream<String> stream = gateway.openStream("/v1/effects?terminal=T01")) {
+      cluster.stopMember(COORDINATOR);
+      assertThat(readEvent(stream.iterator(), "error")).contains("stopping", "\"retryable\":true");
     }
   }
 

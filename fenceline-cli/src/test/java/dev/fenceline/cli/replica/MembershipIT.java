@@ -297,7 +297,7 @@ class MembershipIT {
           .atMost(CommitLoad.TIMEOUT)
           .until(() -> client.getOperations().countActiveReplicas().join().get(0) == 0);
       assertThatThrownBy(() -> client.connect(List.of("T01")).join())
-          .hasMessageContaining("coordinator-7 is revoked");
+          .hasMessageContaining("PERMISSION_DENIED: coordinator-7 is revoked");
     }
     await().atMost(CommitLoad.TIMEOUT).until(() -> cluster.getProcess(added).isEmpty());
     assertThat(gatewayLog).content().contains("coordinator-7 is revoked");

@@ -202,6 +202,10 @@ public final class ClientNode implements ClientEndpoint {
     }
   }
 
+  void onKeyRetired(RuntimeException cause) {
+    dispatcher.onKeyRetired(cause);
+  }
+
   @Override
   public void onConnected(Connection connection) {
     sessions.onConnected(connection);

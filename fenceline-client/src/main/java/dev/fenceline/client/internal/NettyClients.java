@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,14 +44,18 @@ public final class NettyClients {
 
   public static FencelineClient openClient(Path root, Principal principal, ClientOptions options) {
     var node = new NettyNode(ClusterDirectory.open(root), principal);
+    CompletableFuture<RuntimeException> retirement = new CompletableFuture<>();
+    node.addRetirementHandler(retirement::complete);
     node.fetchChanges();
-    return startClient(node, root, options);
+    ClientNode client = startClient(node, root, options);
+    var unused = retirement.thenAccept(client::onKeyRetired);
+    return client;
   }
 
   /**
    * Runs a client on {@code node}, which is not started yet. Closing the client closes the node.
    */
-  public static FencelineClient startClient(NettyNode node, Path root, ClientOptions options) {
+  public static ClientNode startClient(NettyNode node, Path root, ClientOptions options) {
     Path evidenceDirectory = root.resolve(EvidenceFiles.DIRECTORY_NAME);
     try {
       List<Fork> forks = loadForks(evidenceDirectory, node);

@@ -4,6 +4,7 @@ import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.runtime.ConnectionFailures;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.time.Duration;
 import java.util.Map;
@@ -63,16 +64,22 @@ final class HeadQuery implements HeadTracker.Listener {
 
   void pollUntilDone() {
     if (Duration.ofMillis(context.getTimeMs() - startMs).compareTo(timeout) >= 0) {
-      failQuery(
-          DeliveryException.Code.UNAVAILABLE,
-          executedSequences.size() >= Quorums.QUORUM && needsSettlement()
-              ? "an earlier reservation or commit is not settled within the timeout; `cluster status` lists the waiting reservations"
-              : "no 5 active replicas reported the head within the timeout");
+      failQuery(DeliveryException.Code.UNAVAILABLE, describeTimeout());
     }
     if (!isDone()) {
       heads.pollHeads();
       context.schedule(POLL_INTERVAL_MS, this::pollUntilDone);
     }
+  }
+
+  private String describeTimeout() {
+    var failures = ConnectionFailures.collectFailures(context.environment(), group);
+    if (failures.preventsQuorum()) {
+      return "no connection to a quorum: " + failures.formatCauses();
+    }
+    return executedSequences.size() >= Quorums.QUORUM && needsSettlement()
+        ? "an earlier reservation or commit is not settled within the timeout; the status page lists the waiting reservations"
+        : "no 5 active replicas reported the head within the timeout";
   }
 
   @Override

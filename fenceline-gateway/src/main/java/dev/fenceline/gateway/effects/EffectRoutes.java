@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The route {@code /v1/effects}: a terminal's committed effects as server-sent events. */
-public final class EffectRoutes implements AutoCloseable {
+public final class EffectRoutes {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
 
   /** After this time the stream begins anyway, so that one group cannot withhold the others. */
@@ -61,9 +61,9 @@ public final class EffectRoutes implements AutoCloseable {
     router.addRoute("GET", "/v1/effects", this::streamEffects);
   }
 
-  @Override
-  public void close() {
-    slots.abortConnections();
+  /** Sends {@code cause} to every reader, and closes its connection. */
+  public void endStreams(Problem cause) {
+    slots.endStreams(cause);
   }
 
   private CompletableFuture<Response> streamEffects(Request request) {

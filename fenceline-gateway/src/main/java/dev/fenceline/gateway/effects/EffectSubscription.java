@@ -104,7 +104,7 @@ final class EffectSubscription {
     onConnectionClosed();
   }
 
-  private void endSubscription(@Nullable Throwable failure) {
+  void endSubscription(@Nullable Throwable failure) {
     if (failure == null) {
       termination.complete(null);
     } else {

@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the number of effect streams. A reader that has stopped or is unreachable yields its slot
@@ -23,14 +25,21 @@ final class StreamSlots {
   static final class Slot {
     final CompletableFuture<EffectSubscription> subscription = new CompletableFuture<>();
 
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+
     private Duration getBlockedTime() {
       return subscription.state() == Future.State.SUCCESS
           ? subscription.resultNow().getBlockedTime()
           : Duration.ZERO;
     }
 
+    private CompletableFuture<Void> endStream(Problem cause) {
+      subscription.completeExceptionally(cause);
+      var _ = subscription.thenAccept(stream -> stream.endSubscription(cause));
+      return release;
+    }
+
     private void abortConnection() {
-      subscription.completeExceptionally(Problem.createStopping());
       var _ = subscription.thenAccept(EffectSubscription::abortConnection);
     }
   }
@@ -55,9 +64,21 @@ final class StreamSlots {
 
   synchronized void releaseSlot(Slot slot) {
     slots.remove(slot);
+    slot.release.complete(null);
   }
 
-  synchronized void abortConnections() {
-    slots.forEach(Slot::abortConnection);
+  /** Blocks until each reader has been sent {@code cause}, or counts as blocked. */
+  void endStreams(Problem cause) {
+    List<Slot> current;
+    synchronized (this) {
+      current = List.copyOf(slots);
+    }
+    CompletableFuture.allOf(
+            current.stream()
+                .map(slot -> slot.endStream(cause))
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, EVICTION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    current.forEach(Slot::abortConnection);
   }
 }

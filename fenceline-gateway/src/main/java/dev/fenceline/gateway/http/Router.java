@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Authenticates a request and passes it to its handler. */
 public final class Router {
@@ -31,7 +32,7 @@ public final class Router {
   private final List<Route> routes = new ArrayList<>();
 
   private volatile boolean isDraining;
-  private volatile boolean isStopping;
+  private volatile @Nullable Problem stopCause;
 
   public Router(String token, PrometheusRegistry registry) {
     this.token = token.getBytes(StandardCharsets.UTF_8);
@@ -65,8 +66,8 @@ public final class Router {
   }
 
   /** From now on, no request starts, and {@code CLOSED} means that the request can be repeated. */
-  public void markStopping() {
-    isStopping = true;
+  public void markStopping(Problem cause) {
+    stopCause = cause;
   }
 
   /** Returns each route as its method, a space and its template. */
@@ -98,9 +99,10 @@ public final class Router {
     String routeLabel = call.routeLabel();
     CompletableFuture<? extends Response> future;
     try {
+      Problem cause = stopCause;
       future =
-          isStopping
-              ? CompletableFuture.failedFuture(Problem.createStopping())
+          cause != null
+              ? CompletableFuture.failedFuture(cause)
               : call.handler().handleRequest(call.request());
     } catch (RuntimeException exception) {
       future = CompletableFuture.failedFuture(exception);
@@ -118,7 +120,8 @@ public final class Router {
 
   private Problem createProblem(Throwable failure) {
     Problem problem = Problem.fromFailure(failure);
-    return isStopping && problem.getCode().equals("CLOSED") ? Problem.createStopping() : problem;
+    Problem cause = stopCause;
+    return cause != null && problem.getCode().equals("CLOSED") ? cause : problem;
   }
 
   private static CompletableFuture<Response> refuseRoute(

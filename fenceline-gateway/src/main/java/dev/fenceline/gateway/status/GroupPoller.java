@@ -9,11 +9,14 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.runtime.ConnectionFailures;
+import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.transport.NettyNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +29,7 @@ final class GroupPoller implements AutoCloseable {
   /** A first poll includes one TLS handshake for each replica. */
   private static final Duration CONNECT_TIME_PER_GROUP = Duration.ofMillis(100);
 
+  private final NettyNode node;
   private final FencelineClient client;
   private final LedgerClient ledgerClient;
   private final ForkDetector forks;
@@ -34,9 +38,8 @@ final class GroupPoller implements AutoCloseable {
   /** {@code forks} gets the evidence in each report. */
   GroupPoller(ClusterDirectory directory, Principal principal, ForkDetector forks) {
     this.forks = forks;
-    client =
-        NettyClients.startClient(
-            new NettyNode(directory, principal), directory.getRoot(), ClientOptions.DEFAULTS);
+    node = new NettyNode(directory, principal);
+    client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
     ledgerClient = new LedgerClient(directory, principal, REPLY_TIMEOUT, client.getOperations());
   }
 
@@ -54,6 +57,22 @@ final class GroupPoller implements AutoCloseable {
         .distinct()
         .forEach(forks::observeEvidence);
     return reports;
+  }
+
+  /** Names this process's own failed connections to each group that has no quorum in its report. */
+  List<String> listConnectionAlarms(List<GroupReport> reports) {
+    Environment environment = node.getEnvironment();
+    List<String> alarms = new ArrayList<>();
+    for (GroupReport report : reports) {
+      if (!report.canOrderRequests()) {
+        var failures =
+            node.call(() -> ConnectionFailures.collectFailures(environment, report.group()));
+        if (failures.preventsQuorum()) {
+          alarms.add(failures.describeOutage(environment.keyring().getPrincipal(), report.group()));
+        }
+      }
+    }
+    return alarms;
   }
 
   @Override

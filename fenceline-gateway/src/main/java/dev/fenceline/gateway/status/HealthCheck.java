@@ -45,6 +45,7 @@ public final class HealthCheck {
         List<String> alarms = new ArrayList<>();
         forks.listForks().forEach(fork -> alarms.add(fork.formatAlarm()));
         reports.forEach(report -> alarms.addAll(report.listAlarms(forks.isForked(report.group()))));
+        alarms.addAll(poller.listConnectionAlarms(reports));
         alarms.addAll(consumerAlarms.updateAlarms(reports));
         alarms.addAll(check.listLateConsumers(config, reports));
         if (alarms.isEmpty()

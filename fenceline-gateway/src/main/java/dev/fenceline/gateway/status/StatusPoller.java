@@ -8,6 +8,7 @@ import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.runtime.Environment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -72,7 +73,8 @@ final class StatusPoller implements AutoCloseable {
     }
     List<GroupReport> previous = reports;
     reports = poller.pollGroups();
-    List<String> alarms = consumerAlarms.updateAlarms(reports);
+    List<String> alarms = new ArrayList<>(poller.listConnectionAlarms(reports));
+    alarms.addAll(consumerAlarms.updateAlarms(reports));
     status =
         StatusJson.formatStatus(
             membership.getConfig(), reports, previous, forks, consumerAlarms.getLateGroups());

@@ -31,6 +31,11 @@ public record ConnectionFailures(Map<String, List<String>> replicasByCause) {
     return new ConnectionFailures(replicasByCause);
   }
 
+  /** Describes a failure for which {@link #preventsQuorum} holds. */
+  public String describeOutage(Principal self, int group) {
+    return "%s reaches no quorum of group=%d: %s".formatted(self, group, formatCauses());
+  }
+
   public boolean preventsQuorum() {
     return replicasByCause.values().stream().mapToInt(List::size).sum() >= Quorums.WEAK_QUORUM;
   }

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Passes work from any thread to the client's until it closes, and ends overdue calls. */
 public final class Dispatcher {
@@ -20,6 +21,7 @@ public final class Dispatcher {
   private final Permits waitPermits;
   private final Set<PendingCall<?>> calls = new LinkedHashSet<>();
   private volatile boolean isClosed;
+  private volatile @Nullable FencelineException retirement;
 
   public Dispatcher(
       Scheduler scheduler, Ticker ticker, GroupOutages outages, ClientOptions options) {
@@ -112,10 +114,22 @@ public final class Dispatcher {
   }
 
   private boolean checkDeadlines(long nowNanos) {
+    FencelineException failure = retirement;
     for (PendingCall<?> call : new ArrayList<>(calls)) {
-      call.checkDeadline(nowNanos, outages);
+      if (failure == null) {
+        call.checkDeadline(nowNanos, outages);
+      } else if (!call.isFinished()) {
+        call.interrupt(failure);
+      }
     }
     return !calls.isEmpty();
+  }
+
+  /** Ends every present and later call at the next tick, since no replica accepts the key again. */
+  public void onKeyRetired(RuntimeException cause) {
+    retirement =
+        new FencelineException(
+            FencelineException.Code.PERMISSION_DENIED, String.valueOf(cause.getMessage()));
   }
 
   /** Throws {@code CLOSED} after {@link #close}. */

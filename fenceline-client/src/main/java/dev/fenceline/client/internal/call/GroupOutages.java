@@ -44,8 +44,7 @@ public final class GroupOutages {
     }
     Outage previous = outages.get(group);
     Set<String> loggedCauses = previous == null ? new TreeSet<>() : previous.loggedCauses();
-    String description =
-        "%s reaches no quorum of group=%d: %s".formatted(self, group, failures.formatCauses());
+    String description = failures.describeOutage(self, group);
     outages.put(group, new Outage(description, loggedCauses));
     if (loggedCauses.size() < MAX_LOGGED_CAUSES
         && loggedCauses.addAll(failures.replicasByCause().keySet())) {
