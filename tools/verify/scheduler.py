@@ -12,7 +12,7 @@ from stages import Job
 
 # Below Linux's default ephemeral range. Each CPU has an equal share.
 PORTS = range(10_000, 32_768)
-# With more CPUs, the share of 4 would be too small for a cluster of 200 groups.
+# With more CPUs, the share of 8 would be too small for a cluster of 200 groups.
 MAX_CPU_COUNT = 32
 
 

@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -17,7 +21,6 @@ public final class FreePorts {
   private static final String RANGE_VARIABLE = "FENCELINE_PORT_RANGE";
   private static final Pattern RANGE_PATTERN = Pattern.compile("([1-9]\\d{0,4})-([1-9]\\d{0,4})");
   private static final int MAX_PORT = 65_535;
-  private static final int MAX_ATTEMPTS = 100;
 
   private FreePorts() {}
 
@@ -35,9 +38,14 @@ public final class FreePorts {
     }
     int firstPort = Integer.parseInt(matcher.group(1));
     int lastBasePort = Integer.parseInt(matcher.group(2)) - portCount + 1;
-    for (int attempt = 0; attempt < MAX_ATTEMPTS && firstPort <= lastBasePort; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(firstPort, lastBasePort + 1);
-      if (IntStream.range(basePort, basePort + portCount).allMatch(FreePorts::isFree)) {
+    List<Integer> basePorts = new ArrayList<>();
+    IntStream.rangeClosed(firstPort, lastBasePort).forEach(basePorts::add);
+    // A random order makes it unlikely that concurrent commands select the same ports.
+    Collections.shuffle(basePorts);
+    Map<Integer, Boolean> isFreeByPort = new HashMap<>();
+    for (int basePort : basePorts) {
+      if (IntStream.range(basePort, basePort + portCount)
+          .allMatch(port -> isFreeByPort.computeIfAbsent(port, FreePorts::isFree))) {
         return basePort;
       }
     }
