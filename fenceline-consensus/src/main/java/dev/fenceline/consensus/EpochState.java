@@ -40,7 +40,7 @@ final class EpochState {
     collector = new VoteCollector(context);
     voter = new Voter(context, collector, onPrepareVote);
     monitor = new LeaderMonitor(context, graceNanos);
-    proposals = new ProposalQueue(context, voter, collector, monitor);
+    proposals = new ProposalQueue(context, voter, monitor);
     proposer = new Proposer(context, voter, collector);
     suspicion = new Suspicion(context);
     startNanos = context.getNowNanos();
@@ -84,11 +84,11 @@ final class EpochState {
   void runStep() {
     confirmation.sendConfirmation();
     sendReport();
-    if (collector.isCollecting()) {
+    if (context.isLeader()) {
       collector.formCertificates();
     }
-    // A leader that relays votes syncs and executes once per round, after it has sent the round.
-    if (context.isAllToAll || !proposer.hasProposed()) {
+    // A leader syncs and executes once per round, after it has sent the round.
+    if (!proposer.hasProposed()) {
       voter.castVotes();
       voter.advanceExecution();
     }

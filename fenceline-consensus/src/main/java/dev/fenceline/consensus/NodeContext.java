@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class NodeContext {
   final int group;
   final int ownIndex;
-  final boolean isAllToAll;
   final ClusterConfig config;
   final Scheduler scheduler;
   final Application application;
@@ -63,7 +62,6 @@ final class NodeContext {
     group = environment.keyring().getPrincipal().group();
     ownIndex = environment.keyring().getPrincipal().index();
     config = environment.config();
-    isAllToAll = config.getSetting(Setting.ALL_TO_ALL_VOTES) == 1;
     scheduler = environment.scheduler();
     this.application = application;
     this.step = step;

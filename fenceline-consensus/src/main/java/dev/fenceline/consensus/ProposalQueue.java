@@ -55,16 +55,14 @@ final class ProposalQueue {
 
   private final NodeContext context;
   private final Voter voter;
-  private final VoteCollector collector;
   private final LeaderMonitor monitor;
   private final long clockToleranceMillis;
   private final NavigableMap<Long, PendingProposal> pendingProposals = new TreeMap<>();
   private long acceptedSequence;
 
-  ProposalQueue(NodeContext context, Voter voter, VoteCollector collector, LeaderMonitor monitor) {
+  ProposalQueue(NodeContext context, Voter voter, LeaderMonitor monitor) {
     this.context = context;
     this.voter = voter;
-    this.collector = collector;
     this.monitor = monitor;
     clockToleranceMillis = context.config.getSetting(Setting.CLOCK_TOLERANCE_MS);
     if (context.state.getLastVote().getEpoch() == context.getEpoch()) {
@@ -201,7 +199,6 @@ final class ProposalQueue {
     }
     ChainBlock accepted = context.chain.appendBlock(parent, pending.hashed, pending.content);
     acceptedSequence = block.getSequence();
-    collector.addProposedBlock(accepted);
     // An untimely block gets no vote, but is executed if the others certify it.
     // One that was read late must not step back, which the group clock could take for a jump.
     if (pending.timeliness == Timeliness.TIMELY

@@ -128,7 +128,6 @@ final class Proposer {
     }
     long nowNanos = context.getNowNanos();
     long committedSequence = context.chain.getCommitted().getSequence();
-    boolean isRelaying = !context.isAllToAll;
     long highestSequence = context.chain.getHighest().getSequence();
     pacer.recordCommitted(committedSequence, nowNanos);
     boolean isRequestPending = context.application.hasPendingRequests();
@@ -140,14 +139,13 @@ final class Proposer {
     if (hasRequests && delayNanos == 0) {
       flushDelayNanos = context.application.getNextFlushDelayNanos();
       sendRound(context.application.createContent(context.getEpoch()));
-    } else if (isRelaying
-        && (highestSequence > Math.max(sentPreparedSequence, committedSequence)
-            || (expeditedSequence > sentCommittedSequence && !isProofWithheld()))) {
+    } else if (highestSequence > Math.max(sentPreparedSequence, committedSequence)
+            || (expeditedSequence > sentCommittedSequence && !isProofWithheld())) {
       sendRound(null);
       context.scheduleStep();
     } else if (hasRequests) {
       scheduleWakeUp(nowNanos, delayNanos);
-    } else if (isRelaying && committedSequence > sentCommittedSequence) {
+    } else if (committedSequence > sentCommittedSequence) {
       relayCommitProof(nowNanos);
     }
   }

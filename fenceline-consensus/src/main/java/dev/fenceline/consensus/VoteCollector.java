@@ -23,18 +23,12 @@ final class VoteCollector {
     this.context = context;
   }
 
-  boolean isCollecting() {
-    return context.isAllToAll || context.isLeader();
-  }
-
   void addProposedBlock(ChainBlock block) {
-    if (isCollecting()) {
-      proposedBlocks.put(block.getSequence(), block);
-    }
+    proposedBlocks.put(block.getSequence(), block);
   }
 
   void addVotes(int signerIndex, ConsensusMessage message) {
-    if (isCollecting()) {
+    if (context.isLeader()) {
       addVotes(prepareVotes, signerIndex, message.getPrepareVotesList());
       addVotes(commitVotes, signerIndex, message.getCommitVotesList());
       for (BlockVote vote : message.getCommitVotesList()) {

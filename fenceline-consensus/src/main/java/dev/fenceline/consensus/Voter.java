@@ -212,12 +212,9 @@ final class Voter {
     }
     ticksSinceSend = 0;
     message.setEpoch(epoch);
-    if (context.isAllToAll) {
-      context.broadcast(message);
-    } else if (!context.isLeader()) {
+    if (!context.isLeader()) {
       context.getPeer(context.getLeaderIndex()).send(message);
-    }
-    if (collector.isCollecting()) {
+    } else {
       collector.addVotes(context.ownIndex, message.build());
       context.scheduleStep();
     }

@@ -13,10 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class NormalPathTests {
-  @ParameterizedTest
-  @ValueSource(longs = {0, 1})
-  void commitsUnderLoadWithoutLeaderChange(long allToAllVotes) {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.ALL_TO_ALL_VOTES, allToAllVotes));
+  @Test
+  void commitsUnderLoadWithoutLeaderChange() {
+    TestGroup group = TestGroup.createWarm(Map.of());
     group.runLoad(10 * SECOND, MILLISECOND);
     group.commitRequest(20 * MILLISECOND);
     group.waitUntilAllActive();

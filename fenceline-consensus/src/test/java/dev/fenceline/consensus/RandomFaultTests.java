@@ -107,8 +107,8 @@ final class RandomFaultTests {
                 random.nextLong(3) * 2_000,
                 Setting.RETAINED_LOG_BYTES,
                 random.nextLong(3) * (100 << 10),
-                Setting.ALL_TO_ALL_VOTES,
-                random.nextLong(4) / 3));
+                Setting.PIPELINE_DEPTH,
+                2 - random.nextLong(4) / 3));
     group.latencyNanos = 100_000L << random.nextInt(7);
     group.syncNanos = 100_000L << random.nextInt(7);
     return group;

@@ -285,8 +285,8 @@ public final class ClusterFileReader {
   private static Map<Setting, Long> readSettings(ConfigNode node) {
     Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     for (ConfigNode field : node.getFields()) {
-      // A cluster file of release 0.1.0 may have this removed setting.
-      if (field.getKey().equals("handover_steal_percent")) {
+      // A cluster file of an earlier release may have these removed settings.
+      if (List.of("handover_steal_percent", "all_to_all_votes").contains(field.getKey())) {
         continue;
       }
       Setting setting = field.parseWith(() -> Setting.parseKey(field.getKey()));

@@ -53,12 +53,6 @@ public enum Setting {
   PIPELINE_DEPTH(2, 1, 6),
   /** The size of the blocks before the last checkpoint that stay in the log for lagging peers. */
   RETAINED_LOG_BYTES(32 << 20, 0, 1L << 36),
-  /**
-   * 1 sends votes to all replicas, which saves a message delay per phase. It is off because a
-   * follower then handles 6 times as many messages. Turn it on where cores are plentiful and round
-   * trips are long. See journal/vote-topology.md.
-   */
-  ALL_TO_ALL_VOTES(0, 0, 1),
 
   // Storage.
   ROCKSDB_CACHE_BYTES(48 << 20, 1 << 20, 1L << 40),

@@ -32,9 +32,10 @@ class ClusterFileTest {
   }
 
   @Test
-  void ignoresTheRemovedHandoverSetting() throws IOException {
+  void ignoresRemovedSettings() throws IOException {
     String key = "\"retention_seconds\"";
-    assertThat(readText(TEXT.replace(key, "\"handover_steal_percent\": 100, " + key)))
+    String removed = "\"handover_steal_percent\": 100, \"all_to_all_votes\": 1, ";
+    assertThat(readText(TEXT.replace(key, removed + key)))
         .isEqualTo(CONFIG);
   }
 

@@ -76,7 +76,7 @@ final class PlanGenerator {
     drawSetting(Setting.ATTEMPT_LIFETIME_MS, 300, 800);
     drawSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS, 60);
     if (sampler.drawPercent(10)) {
-      settings.put(Setting.ALL_TO_ALL_VOTES, 1L);
+      settings.put(Setting.PIPELINE_DEPTH, 1L);
     }
     if (sampler.drawPercent(10)) {
       settings.put(Setting.RESERVATION_QUOTA_BYTES, 4_096L);
