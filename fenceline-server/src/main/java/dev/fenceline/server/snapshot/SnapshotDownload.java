@@ -72,10 +72,13 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
   /** Used only by background work. */
   private final PartialRows partialRows = new PartialRows();
 
+  /** Background work opens both, since a clone of a large database takes seconds. */
+  private @Nullable T target;
+
+  private @Nullable ScopedWriter writer;
+
   private ManifestPage page = new ManifestPage(ChunkCodec.FIRST_KEY);
   private @Nullable ManifestPage previousPage;
-  private @Nullable T target;
-  private @Nullable ScopedWriter writer;
   private long receivedByteCount;
   private long lastProgressNanos;
   private long lastUpdateNanos;
@@ -174,8 +177,12 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
 
   void abortDownload() {
     isEnded = true;
+    store.runInBackground(this::closeTarget, () -> {});
+  }
+
+  private void closeTarget() {
     if (target != null) {
-      store.runInBackground(target::close, () -> {});
+      target.close();
     }
   }
 
@@ -225,21 +232,32 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
     writingByteCount += reply.getSerializedSize();
     chunk.isWriting = true;
     writingCount++;
-    if (writer == null) {
-      target = openTarget.get();
-      writer = new ScopedWriter(scope, target);
-    }
-    ScopedWriter openWriter = writer;
+    boolean isLastChunk =
+        isManifestComplete() && pendingChunks.values().stream().allMatch(other -> other.isWriting);
     boolean hasAllProofs =
         reply.getProofsCount() == chunk.page.getProofCount(senderIndex, chunk.index);
     AtomicBoolean isValid = new AtomicBoolean();
     store.runInBackground(
-        () ->
-            isValid.set(
-                hasAllProofs
-                    && ChunkCodec.writeChunk(
-                        reply, chunk.digest, verifier, partialRows, openWriter)),
+        () -> isValid.set(hasAllProofs && writeChunk(reply, chunk.digest, isLastChunk)),
         () -> onChunkChecked(senderIndex, reply, chunk, isValid.get()));
+  }
+
+  /** Runs in the background. The flush after the last chunk keeps the installation short. */
+  private boolean writeChunk(SnapshotChunk reply, ByteString digest, boolean isLastChunk) {
+    if (target == null || writer == null) {
+      target = openTarget.get();
+      writer = new ScopedWriter(scope, target);
+    }
+    boolean isValid = ChunkCodec.writeChunk(reply, digest, verifier, partialRows, writer);
+    if (isValid && isLastChunk) {
+      target.flushRows();
+    }
+    return isValid;
+  }
+
+  private boolean isManifestComplete() {
+    SnapshotManifestPage accepted = page.getAccepted();
+    return accepted != null && accepted.getNextKey().isEmpty();
   }
 
   private void onChunkChecked(
@@ -282,7 +300,7 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
 
   private void advanceDownload() {
     SnapshotManifestPage accepted = page.getAccepted();
-    if (accepted != null && accepted.getNextKey().isEmpty() && pendingChunks.isEmpty()) {
+    if (isManifestComplete() && pendingChunks.isEmpty()) {
       isEnded = true;
       onComplete.accept(Objects.requireNonNull(target), Objects.requireNonNull(writer));
       return;

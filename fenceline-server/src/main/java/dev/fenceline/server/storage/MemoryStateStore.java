@@ -35,6 +35,7 @@ public final class MemoryStateStore implements StateStore {
   private Version visible;
   private Version durable;
   private long crashCount;
+  private boolean isInBackground;
   private boolean isNearlyFull;
   private long freeDiskBytes = Long.MAX_VALUE;
   private long pendingWriteBytes;
@@ -153,12 +154,20 @@ public final class MemoryStateStore implements StateStore {
 
   @Override
   public Replacement createReplacement() {
+    checkInBackground();
     return new MemoryRows();
   }
 
   @Override
   public Replacement cloneState() {
+    checkInBackground();
     return latest.rows.copyRows();
+  }
+
+  private void checkInBackground() {
+    if (!isInBackground) {
+      throw new IllegalStateException("opening a replacement would block the event loop");
+    }
   }
 
   @Override
@@ -221,7 +230,9 @@ public final class MemoryStateStore implements StateStore {
   public void runInBackground(Runnable work, Runnable onDone) {
     pendingWork.add(
         () -> {
+          isInBackground = true;
           work.run();
+          isInBackground = false;
           onDone.run();
         });
     scheduleUnlessCrashed(MAX_WORK_DELAY_NANOS, () -> pendingWork.remove().run());

@@ -15,6 +15,9 @@ public interface StateStore extends StateReader {
 
   /** Receives the rows of a download. Any thread may use it. */
   interface RowWriter extends Checkpoint.Writer, AutoCloseable {
+    /** Blocks while it does the disk writes that an installation would otherwise wait for. */
+    default void flushRows() {}
+
     @Override
     void close();
   }
@@ -43,10 +46,10 @@ public interface StateStore extends StateReader {
   /** Returns the sequence of the last checkpoint that survives a power loss, or 0. */
   long getDurableSequence();
 
-  /** Returns an empty replacement. */
+  /** Returns an empty replacement. It blocks, so only background work may call it. */
   Replacement createReplacement();
 
-  /** Returns a replacement with the rows of every checkpoint passed so far. It copies no data. */
+  /** Returns a replacement with the rows of every checkpoint passed so far. It copies no data, but blocks, so only background work may call it. */
   Replacement cloneState();
 
   /**

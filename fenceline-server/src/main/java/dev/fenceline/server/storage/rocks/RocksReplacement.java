@@ -11,6 +11,12 @@ final class RocksReplacement extends RocksRowWriter implements StateStore.Replac
     this.database = database;
   }
 
+  @Override
+  public synchronized void flushRows() {
+    getWriter().applyChanges();
+    database.flushRows();
+  }
+
   /** Makes the rows durable and passes the database's ownership to the caller. */
   synchronized Database finishDatabase(long sequence) {
     getWriter().putSequence(sequence);

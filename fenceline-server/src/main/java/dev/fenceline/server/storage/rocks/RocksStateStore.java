@@ -329,8 +329,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   /** Closes the store and its views without a flush, as in a crash. Stop the scheduler first. */
   @Override
   public void close() {
-    checkpointThread.close();
+    // A clone on the background thread waits for the checkpoint thread.
     backgroundThread.close();
+    checkpointThread.close();
     openViews.forEach(RocksView::releaseSnapshot);
     rowWriters.forEach(RocksRowWriter::close);
     checkpointWriter.close();

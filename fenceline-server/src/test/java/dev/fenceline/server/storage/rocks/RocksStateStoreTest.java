@@ -154,6 +154,19 @@ class RocksStateStoreTest {
   }
 
   @Test
+  void flushesAReplacementBeforeItsInstallation() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      StateStore.Replacement replacement = store.createReplacement();
+      writeRows(replacement, 9);
+      replacement.flushRows();
+      assertThat(data.getStatePath().resolve("generation-2")).isDirectoryContaining("glob:**.sst");
+      store.installReplacement(replacement, 9);
+    }
+
+    assertRestartsAt(9);
+  }
+
+  @Test
   void flushesTheRowsOfAWriterWithTheNextCheckpoint() throws IOException {
     try (RocksStateStore store = fixture.openStore(data, 0)) {
       try (StateStore.RowWriter writer = store.openWriter()) {
