@@ -46,9 +46,14 @@ final class BlobCollection {
     if (rocks.getLongProperty(family, "rocksdb.live-blob-file-size") <= maxByteCount) {
       return MAX_AGE_CUTOFF;
     }
+    return computeAgeCutoff(rocks.getProperty(family, "rocksdb.sstables"), maxByteCount);
+  }
+
+  /** Returns 0 if {@code fileListing} has no blob file in the expected format. */
+  static double computeAgeCutoff(String fileListing, long maxByteCount) {
     long[] liveByteCounts =
         BLOB_FILE_PATTERN
-            .matcher(rocks.getProperty(family, "rocksdb.sstables"))
+            .matcher(fileListing)
             .results()
             .mapToLong(file -> Long.parseLong(file.group(1)) - Long.parseLong(file.group(2)))
             .sorted()
@@ -60,6 +65,6 @@ final class BlobCollection {
         return Math.min(MAX_AGE_CUTOFF, (double) fileCount / liveByteCounts.length);
       }
     }
-    return MAX_AGE_CUTOFF;
+    return liveByteCounts.length == 0 ? 0 : MAX_AGE_CUTOFF;
   }
 }
