@@ -2,12 +2,11 @@ package dev.fenceline.consensus;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.wire.Block;
-import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.CommitProof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated service, as consensus sees it. Consensus treats payloads as opaque. */
+/** Validates, executes and commits blocks. Consensus treats payloads as opaque. */
 public interface Application {
   /**
    * A validated payload. Attachments are data that the payload names by digest. They are logged
@@ -31,25 +30,6 @@ public interface Application {
     record Invalid(String reason) implements Validation {}
   }
 
-  /** Returns whether this replica, as leader, has requests that no block of this epoch holds. */
-  boolean hasPendingRequests();
-
-  /** Returns whether a pending request asks for a block before the block interval ends. */
-  default boolean hasUrgentRequests() {
-    return false;
-  }
-
-  /** Returns the time until the pending requests' senders flush again, or 0 if none has said. */
-  default long getNextFlushDelayNanos() {
-    return 0;
-  }
-
-  /** Takes the next block's requests. The payload is empty if none is pending. */
-  Content createContent(long epoch);
-
-  /** Returns the content of a block without requests. The pending ones stay pending. */
-  Content createEmptyContent();
-
   /**
    * Validates a block independently of the replicated state.
    *
@@ -65,16 +45,6 @@ public interface Application {
    */
   default boolean canExecute(Content content) {
     return true;
-  }
-
-  /** Returns the sequence below which this replica may lack results, or 0 if it lacks none. */
-  default long getHistoryBoundary() {
-    return 0;
-  }
-
-  /** Returns whether this replica refuses new requests for lack of space, and should not lead. */
-  default boolean isDiskNearlyFull() {
-    return false;
   }
 
   /**
@@ -104,45 +74,9 @@ public interface Application {
    */
   void commitBlocks(long sequence, CommitProof proof);
 
-  /** Tells the leader that the block which it proposed at {@code proposalNanos} is certified. */
-  default void onBlockPrepared(long sequence, long proposalNanos) {}
-
-  /** Adds MACs to this replica's commit vote for an executed block. */
-  default BlockVote authenticateVote(BlockVote vote, ByteString receipt) {
-    return vote;
-  }
-
-  /** Gives the leader an unverified commit vote of its epoch. */
-  default void onCommitVote(int signerIndex, BlockVote vote) {}
-
-  /** Lists the MACs that the signers of a proof for {@code sequence} have made for this group. */
-  default List<ByteString> listAuthenticators(long sequence, CommitProof proof) {
-    return List.of();
-  }
-
-  /**
-   * Offers a follower the leader's unverified proof for an executed block. If it is authentic, the
-   * block can no longer be rolled back, and the application may answer reads from it.
-   *
-   * @return whether it is authentic and {@link #commitBlocks} may wait for up to one tick
-   */
-  default boolean acceptAuthenticProof(
-      long sequence, CommitProof proof, List<ByteString> authenticators) {
-    return false;
-  }
-
-  /** Called when the replica enters an epoch, and when {@link Consensus#isActive} changes. */
-  void onStatusChanged();
-
-  /** Reports a leader change and its cause, before the state changes. */
-  default void onEnteringEpoch(long epoch, String cause) {}
-
   /**
    * Asks for a snapshot, because peers have discarded blocks that this replica lacks. Repeated
    * calls are harmless. It ends with {@link Consensus#onSnapshotInstalled}.
    */
   void requestSnapshot();
-
-  /** Reports a verified proof that contradicts the block committed at its sequence. */
-  void onConflictingProof(CommitProof proof);
 }

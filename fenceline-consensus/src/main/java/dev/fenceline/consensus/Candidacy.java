@@ -41,7 +41,7 @@ final class Candidacy {
     if (!context.isActive || (context.isLeader() && context.isResumingEpoch())) {
       return "the leader is recovering";
     }
-    if (context.application.isDiskNearlyFull()) {
+    if (context.storage.isDiskNearlyFull()) {
       return "the leader's disk is nearly full";
     }
     if (nowNanos < declineEndNanos) {

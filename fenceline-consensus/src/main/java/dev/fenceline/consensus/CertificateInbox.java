@@ -190,7 +190,7 @@ final class CertificateInbox {
         && block.receipt.equals(proof.message().getReceipts(0))
         && block.getSequence() - chain.getCommitted().getSequence() < MAX_AUTHENTIC_BLOCKS
         && chain.getUncommittedByteCount() < MAX_AUTHENTIC_BYTES
-        && context.application.acceptAuthenticProof(
+        && context.authentication.acceptAuthenticProof(
             block.getSequence(), proof.message(), proof.authenticators());
   }
 
@@ -207,7 +207,7 @@ final class CertificateInbox {
         && !context.signatures.isExpired(proof.rank().epoch())) {
       context.signatures.verifyCertificate(proof);
       lastConflictSequence = sequence;
-      context.application.onConflictingProof(proof.message());
+      context.observer.onConflictingProof(proof.message());
     }
   }
 }

@@ -22,7 +22,7 @@ public interface Consensus {
 
   void onPeerDisconnected(int peerIndex);
 
-  /** Signals that {@link Application#hasPendingRequests} may have become true. */
+  /** Signals that {@link RequestSource#hasPendingRequests} may have become true. */
   void onRequestsPending();
 
   /** As leader, sends the latest commit proof without waiting for a block that could carry it. */
@@ -89,11 +89,13 @@ public interface Consensus {
   String getStallCause();
 
   /**
-   * Returns the lowest {@linkplain Application#getHistoryBoundary history boundary} that 4 voting
+   * Returns the lowest {@linkplain StorageStatus#getHistoryBoundary history boundary} that 4 voting
    * peers claim to be at or below. With fewer peers it returns the highest of theirs, or 0.
    */
   long getQuorumHistoryBoundary();
 
-  /** Verifies and applies the proof of the last {@link Application#acceptAuthenticProof} now. */
+  /**
+   * Verifies and applies the proof of the last {@link VoteAuthentication#acceptAuthenticProof} now.
+   */
   void verifyAuthenticProof();
 }

@@ -45,8 +45,8 @@ public final class ConsensusNode implements Consensus {
   private long countedSequence;
   private long releasedSequence;
 
-  public ConsensusNode(Environment environment, WriteAheadLog log, Application application) {
-    context = new NodeContext(environment, log, application, this::runStep);
+  public ConsensusNode(Environment environment, WriteAheadLog log, ConsensusCallbacks callbacks) {
+    context = new NodeContext(environment, log, callbacks, this::runStep);
     writeAheadLog = log;
     recovery = new Recovery(context, log, environment.random().nextLong());
     statusExchange = new StatusExchange(context, recovery);
@@ -480,13 +480,13 @@ public final class ConsensusNode implements Consensus {
       }
       context.isActive = isActive;
       activityChangeNanos = context.timeouts.getActiveNanos();
-      context.application.onStatusChanged();
+      context.observer.onStatusChanged();
     }
   }
 
   private void enterEpoch(EpochProof proof, String cause) {
     verifyAuthenticProof();
-    context.application.onEnteringEpoch(proof.getEpoch(), cause);
+    context.observer.onEnteringEpoch(proof.getEpoch(), cause);
     context.ranking.recordEpochEnd(
         epoch.suspicion.getEnding(), Quorums.getLeaderIndex(proof.getEpoch()));
     context.uncommittedEpochCount = context.countUncommittedEpochs() + 1;
@@ -503,7 +503,7 @@ public final class ConsensusNode implements Consensus {
     if (isLeader()) {
       context.broadcast(context.createEnvelope());
     }
-    context.application.onStatusChanged();
+    context.observer.onStatusChanged();
   }
 
   private void beginEpoch(long graceNanos) {

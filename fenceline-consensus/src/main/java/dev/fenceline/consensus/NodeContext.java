@@ -21,6 +21,10 @@ final class NodeContext {
   final ClusterConfig config;
   final Scheduler scheduler;
   final Application application;
+  final RequestSource requests;
+  final StorageStatus storage;
+  final VoteAuthentication authentication;
+  final ConsensusObserver observer;
   final Signatures signatures;
   final VotingState state = new VotingState();
   final ConsensusLog log;
@@ -57,13 +61,17 @@ final class NodeContext {
   NodeContext(
       Environment environment,
       WriteAheadLog writeAheadLog,
-      Application application,
+      ConsensusCallbacks callbacks,
       Runnable step) {
     group = environment.keyring().getPrincipal().group();
     ownIndex = environment.keyring().getPrincipal().index();
     config = environment.config();
     scheduler = environment.scheduler();
-    this.application = application;
+    application = callbacks.application();
+    requests = callbacks.requests();
+    storage = callbacks.storage();
+    authentication = callbacks.authentication();
+    observer = callbacks.observer();
     this.step = step;
     signatures = new Signatures(environment, state::getEpoch);
     SyncLatency syncLatency = new SyncLatency(scheduler);

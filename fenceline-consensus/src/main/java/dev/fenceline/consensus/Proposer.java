@@ -130,17 +130,17 @@ final class Proposer {
     long committedSequence = context.chain.getCommitted().getSequence();
     long highestSequence = context.chain.getHighest().getSequence();
     pacer.recordCommitted(committedSequence, nowNanos);
-    boolean isRequestPending = context.application.hasPendingRequests();
+    boolean isRequestPending = context.requests.hasPendingRequests();
     if (isRequestPending && !isDrained()) {
       pacer.recordConcurrentRequest();
     }
     boolean hasRequests = isRequestPending && hasWindowSpace();
-    long delayNanos = pacer.getDelayNanos(nowNanos, context.application.hasUrgentRequests());
+    long delayNanos = pacer.getDelayNanos(nowNanos, context.requests.hasUrgentRequests());
     if (hasRequests && delayNanos == 0) {
-      flushDelayNanos = context.application.getNextFlushDelayNanos();
-      sendRound(context.application.createContent(context.getEpoch()));
+      flushDelayNanos = context.requests.getNextFlushDelayNanos();
+      sendRound(context.requests.createContent(context.getEpoch()));
     } else if (highestSequence > Math.max(sentPreparedSequence, committedSequence)
-            || (expeditedSequence > sentCommittedSequence && !isProofWithheld())) {
+        || (expeditedSequence > sentCommittedSequence && !isProofWithheld())) {
       sendRound(null);
       context.scheduleStep();
     } else if (hasRequests) {
@@ -196,8 +196,8 @@ final class Proposer {
       // Each failed epoch's block stays in every log until the group commits again.
       sendRound(
           context.lacksQuorumOfClocks()
-              ? context.application.createEmptyContent()
-              : context.application.createContent(context.getEpoch()));
+              ? context.requests.createEmptyContent()
+              : context.requests.createContent(context.getEpoch()));
     }
   }
 
@@ -242,7 +242,7 @@ final class Proposer {
       message.setProposal(createProposal(hashed));
       pacer.recordBlock(
           tip.getSequence(),
-          context.application.hasPendingRequests(),
+          context.requests.hasPendingRequests(),
           flushDelayNanos,
           context.getNowNanos());
       collector.addProposedBlock(tip);
@@ -253,7 +253,8 @@ final class Proposer {
     } else if (sentCommittedSequence < context.chain.getCommitted().getSequence()) {
       sentCommittedSequence = context.chain.getCommitted().getSequence();
       message.addAllProofAuthenticators(
-          context.application.listAuthenticators(sentCommittedSequence, message.getCommitProof()));
+          context.authentication.listAuthenticators(
+              sentCommittedSequence, message.getCommitProof()));
       nextProofNanos = context.getNowNanos() + proofIntervalNanos;
     }
     context.broadcast(message);

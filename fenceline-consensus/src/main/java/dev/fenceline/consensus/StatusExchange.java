@@ -182,7 +182,7 @@ final class StatusExchange {
                     && !context.log.hasOverdueSync()
                     && !context.receivesUntimelyStatuses())
             .setHearsRecipient(context.isHeard(peer))
-            .setHistoryBoundary(context.application.getHistoryBoundary())
+            .setHistoryBoundary(context.storage.getHistoryBoundary())
             .setLastVote(lastOwnVote)
             .setWallClockMs(context.scheduler.getWallClockMillis())
             .setClockNanos(nowNanos);

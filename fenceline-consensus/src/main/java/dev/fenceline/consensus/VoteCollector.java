@@ -32,7 +32,7 @@ final class VoteCollector {
       addVotes(prepareVotes, signerIndex, message.getPrepareVotesList());
       addVotes(commitVotes, signerIndex, message.getCommitVotesList());
       for (BlockVote vote : message.getCommitVotesList()) {
-        context.application.onCommitVote(signerIndex, vote);
+        context.authentication.onCommitVote(signerIndex, vote);
       }
     }
   }
@@ -86,7 +86,7 @@ final class VoteCollector {
     if (quorum != null && !context.chain.hasCertifiedRival(block)) {
       for (ChainBlock covered : context.chain.getPath(block)) {
         if (context.isLeader() && !covered.isCertified && covered.rank.epoch() == id.getEpoch()) {
-          context.application.onBlockPrepared(covered.getSequence(), covered.proposalNanos);
+          context.observer.onBlockPrepared(covered.getSequence(), covered.proposalNanos);
         }
       }
       PrepareCertificate certificate =

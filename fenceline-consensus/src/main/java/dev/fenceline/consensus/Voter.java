@@ -191,7 +191,7 @@ final class Voter {
           && block.getSequence() <= confirmation.getConfirmedSequence()
           && (lastCommitVote == null || block.getSequence() > lastCommitVote.getSequence())) {
         lastCommitVote =
-            context.application.authenticateVote(
+            context.authentication.authenticateVote(
                 signVote(block.getSequence(), Keyring.Domain.COMMIT, block.receipt), block.receipt);
         message.addCommitVotes(lastCommitVote);
       }

@@ -62,7 +62,16 @@ final class TestReplica implements Scheduler {
         new Environment(group.config, keyring, this, TestConnection::new, group.random);
     WriteAheadLog log =
         disk.openLog(this::runAfterSync, epoch -> group.checker.onEpochSynced(index, epoch));
-    node = new ConsensusNode(environment, log, application);
+    node =
+        new ConsensusNode(
+            environment,
+            log,
+            new ConsensusCallbacks(
+                application,
+                application,
+                new StorageStatus() {},
+                new VoteAuthentication() {},
+                application));
     node.start(disk.checkpoint);
     application.onStatusChanged();
     runRequestTimer();

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Orders numbered requests, each with one attachment, and checks how consensus calls it. */
-final class ToyApplication implements Application {
+final class ToyApplication implements Application, RequestSource, ConsensusObserver {
   private static final int CHECKPOINT_INTERVAL = 8;
 
   private record ToyContent(List<Long> requests, ByteString padding) implements Content {

@@ -35,8 +35,7 @@ class ClusterFileTest {
   void ignoresRemovedSettings() throws IOException {
     String key = "\"retention_seconds\"";
     String removed = "\"handover_steal_percent\": 100, \"all_to_all_votes\": 1, ";
-    assertThat(readText(TEXT.replace(key, removed + key)))
-        .isEqualTo(CONFIG);
+    assertThat(readText(TEXT.replace(key, removed + key))).isEqualTo(CONFIG);
   }
 
   @Test

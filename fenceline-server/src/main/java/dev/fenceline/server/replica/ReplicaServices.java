@@ -1,6 +1,7 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
+import dev.fenceline.consensus.ConsensusCallbacks;
 import dev.fenceline.consensus.ConsensusNode;
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.engine.provisional.ProvisionalStore;
@@ -93,7 +94,7 @@ final class ReplicaServices {
     macVerifier = new MacVerifier(verifier, keyExchange, this::findSessionKey, configService);
     validator =
         new BlockValidator(parser, macVerifier, foreignProofs, pool, configService, restoreStatus);
-    consensus = new ConsensusNode(environment, log, new ConsensusListener(this));
+    consensus = new ConsensusNode(environment, log, createConsensusCallbacks());
     environment
         .membership()
         .addListener(
@@ -258,5 +259,18 @@ final class ReplicaServices {
     LOGGER.error("{}", fork.formatAlarm());
     observer.onEvidence(fork.evidence());
     clients.broadcastEvidence(fork);
+  }
+
+  private ConsensusCallbacks createConsensusCallbacks() {
+    return new ConsensusCallbacks(
+        new ReplicaApplication(this),
+        new PooledRequests(this),
+        new ReplicaStorageStatus(this),
+        new MacVoteAuthentication(this),
+        new ConsensusListener(this));
+  }
+
+  void scheduleResolution() {
+    environment.scheduler().execute(() -> background.runWhenIdle(resolver::resolveAllReservations));
   }
 }

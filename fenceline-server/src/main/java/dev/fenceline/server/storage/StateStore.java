@@ -49,7 +49,10 @@ public interface StateStore extends StateReader {
   /** Returns an empty replacement. It blocks, so only background work may call it. */
   Replacement createReplacement();
 
-  /** Returns a replacement with the rows of every checkpoint passed so far. It copies no data, but blocks, so only background work may call it. */
+  /**
+   * Returns a replacement with the rows of every checkpoint passed so far. It copies no data, but
+   * blocks, so only background work may call it.
+   */
   Replacement cloneState();
 
   /**

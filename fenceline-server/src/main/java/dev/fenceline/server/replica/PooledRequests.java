@@ -1,0 +1,42 @@
+package dev.fenceline.server.replica;
+
+import dev.fenceline.consensus.Application;
+import dev.fenceline.consensus.RequestSource;
+
+/** Fills the leader's blocks from the request pool. */
+record PooledRequests(ReplicaServices services) implements RequestSource {
+  @Override
+  public boolean hasPendingRequests() {
+    return services.pool.hasDueBatches() || services.restoreStatus.needsBlock();
+  }
+
+  @Override
+  public boolean hasUrgentRequests() {
+    return services.pool.hasUrgentBatch();
+  }
+
+  @Override
+  public long getNextFlushDelayNanos() {
+    return services.pool.getNextFlushDelayNanos();
+  }
+
+  @Override
+  public Application.Content createContent(long blockEpoch) {
+    services.synchronizeEpoch();
+    services.configService.synchronizeConfig();
+    BlockContent content =
+        services.pool.takeContent(
+            services.configService.getBlockConfig(), services.restoreStatus.getRestartEpoch());
+    services.submitService.endLinger();
+
+    return content;
+  }
+
+  @Override
+  public Application.Content createEmptyContent() {
+    services.synchronizeEpoch();
+    services.configService.synchronizeConfig();
+    return RequestPool.createEmptyContent(
+        services.configService.getBlockConfig(), services.restoreStatus.getRestartEpoch());
+  }
+}
