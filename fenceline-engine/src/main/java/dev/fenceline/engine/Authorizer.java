@@ -9,6 +9,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -100,6 +101,11 @@ final class Authorizer {
     }
   }
 
+  /** Returns the membership changes that this group has ordered. */
+  MembershipLog getAppliedLog() {
+    return config.log();
+  }
+
   long getKeyEpoch() {
     return config.log().getKeyEpoch(group);
   }
@@ -123,7 +129,7 @@ final class Authorizer {
       throws RefusalException {
     try {
       CertificateVerifier.CertifiedResult certified = verifier.verifyCertificate(certificate);
-      checkNotVoid(certified.receipt());
+      admitReceipt(certified.receipt());
       return certified;
     } catch (InvalidCertificateException exception) {
       throw new RefusalException(
@@ -135,7 +141,7 @@ final class Authorizer {
   Result verifyResult(CommitProof proof, Receipt receipt, IncludedResult included)
       throws RefusalException {
     try {
-      checkNotVoid(receipt);
+      admitReceipt(receipt);
       return verifier.verifyResult(proof, receipt, included);
     } catch (InvalidCertificateException exception) {
       throw new RefusalException(
@@ -143,11 +149,19 @@ final class Authorizer {
     }
   }
 
-  private void checkNotVoid(Receipt receipt) throws InvalidCertificateException {
+  /**
+   * Throws if a recovery has voided {@code receipt}, and otherwise raises its group's watermark.
+   */
+  private void admitReceipt(Receipt receipt) throws InvalidCertificateException {
+    if (config.log().isExcluded(receipt.getGroup())) {
+      throw new InvalidCertificateException(
+          "a recovery has excluded group=" + receipt.getGroup() + " because of a fork");
+    }
     if (restores.isVoid(receipt)) {
       throw new InvalidCertificateException(
           "a restore of group=" + receipt.getGroup() + " has discarded its block");
     }
+    restores.observeReceipt(receipt);
   }
 
   /**

@@ -277,7 +277,10 @@ final class BlockExecutor {
       case RESOLVE ->
           resolveAttempt(
               sender, Objects.requireNonNull(attempt), request.getResolve().getVotesList());
-      case ABORT -> home.abortDecision(sender, request.getAbort());
+      case ABORT ->
+          request.getAbort().getAbortsRepair() && state.rules.followsRecoveryPlans()
+              ? new PartRepairs(state).abortRepair(sender, request.getAbort())
+              : home.abortDecision(sender, request.getAbort());
 
       case GET_WATERMARK ->
           participant.issueWatermark(sender, request.getGetWatermark().getHomeGroup());

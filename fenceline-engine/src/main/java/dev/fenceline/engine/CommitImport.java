@@ -22,10 +22,10 @@ import java.util.stream.Collectors;
 /** Applies the parts of lost commits in a suspended group. See docs/restore.md. */
 final class CommitImport {
   /** An imported commit counts against no coordinator's quota. */
-  private static final int NO_COORDINATOR = -1;
+  static final int NO_COORDINATOR = -1;
 
   /** No claim is older, so none blocks an imported commit. */
-  private static final long OLDEST_AGE = 0;
+  static final long OLDEST_AGE = 0;
 
   private final GroupState state;
   private final Queries queries;

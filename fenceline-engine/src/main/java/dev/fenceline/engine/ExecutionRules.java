@@ -252,6 +252,11 @@ public final class ExecutionRules {
 
   // Restores
 
+  /** Recovery plans, repairs and the watermarks of other groups' blocks. */
+  boolean followsRecoveryPlans() {
+    return version.isAtLeast(V4);
+  }
+
   boolean checksImportedCommits() {
     return version.isAtLeast(V3);
   }

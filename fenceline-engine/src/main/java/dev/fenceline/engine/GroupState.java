@@ -36,6 +36,7 @@ final class GroupState {
 
   final ExecutionRules rules;
   final RestoreState restores;
+  final StoredPlans recoveryPlans;
   final Authorizer authorizer;
 
   final GroupClock clock;
@@ -89,6 +90,7 @@ final class GroupState {
             ? ExecutionRules.restoreRules(row.getFormatVersion())
             : new ExecutionRules(RulesVersion.V1);
     restores = new RestoreState(group, reader, lastReceipt);
+    recoveryPlans = new StoredPlans(new WriteBuffer(reader, hashSeed));
     authorizer = new Authorizer(config, group, verifier, restores);
     byte[] configRow = reader.get(KeySpace.CONFIG.createKey(0));
     if (configRow != null) {
@@ -301,6 +303,7 @@ final class GroupState {
       isConfigChanged = false;
     }
     restores.captureChanges(checkpoint);
+    recoveryPlans.rows.captureChanges(checkpoint);
 
     decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
@@ -336,6 +339,7 @@ final class GroupState {
     resources.onCheckpointStored(storedSequence);
     decisions.onCheckpointStored(storedSequence);
     backlog.onCheckpointStored(storedSequence);
+    recoveryPlans.rows.onCheckpointStored(storedSequence);
     outbox.onCheckpointStored(storedSequence);
   }
 

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.wire.AbortRequest;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -169,6 +170,9 @@ final class HomeRequests {
     if (attempt.isCompensation()) {
       DecisionKey original =
           attempt.attempt().getDecision().toBuilder().setIsCompensation(false).build();
+      if (state.rules.followsRecoveryPlans() && RepairIds.isRepair(original)) {
+        throw new RefusalException(ErrorCode.INVALID_ARGUMENT, RepairIds.COMPENSATION_REFUSAL);
+      }
       DecisionRow row = state.decisions.getRow(DecisionIndex.createDecisionId(original));
       if (row.getOutcome().getKind() != OutcomeKind.COMMITTED) {
         throw new RefusalException(

@@ -31,6 +31,7 @@ final class LeaseOrigins {
     if (!attempt.isCompensation() || !state.rules.tracksLeaseOrigins()) {
       return null;
     }
+    PartRepairs.checkReversible(state, attempt.attempt().getDecision());
     List<Long> origins = listNamedOrigins(state, attempt);
     List<ResolvedEffect> effects = part.listLeaseEffects();
     if (origins.size() != effects.size()) {

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
@@ -21,6 +22,7 @@ import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
@@ -67,7 +69,10 @@ final class Queries {
       }
       case APPLIED_EFFECTS -> {
         state.authorizer.checkDecision(query.getAppliedEffects());
-        state.authorizer.checkReader(reader, query.getAppliedEffects().getHome());
+        // A repair's home can be in any terminal. The answer still needs a grant for each effect.
+        if (!state.rules.followsRecoveryPlans() || !RepairIds.isRepair(query.getAppliedEffects())) {
+          state.authorizer.checkReader(reader, query.getAppliedEffects().getHome());
+        }
         RowKey decisionId = DecisionIndex.createDecisionId(query.getAppliedEffects());
         yield () -> findDecisionBlocker(decisionId);
       }
@@ -287,6 +292,14 @@ final class Queries {
       throws RefusalException {
     DecisionRow row = readDecision(decision);
     if (row.getIsPartMissing() && row.getAppliedLocationsCount() == 0) {
+      PartRepairs.Repair repair = PartRepairs.findRepair(state, decision);
+      if (repair != null) {
+        return AppliedEffectsAnswer.newBuilder()
+            .setIsRemainderMissing(true)
+            .setRepair(repair.decision())
+            .setIsRepaired(repair.outcome() == OutcomeKind.COMMITTED)
+            .build();
+      }
       throw new RefusalException(
           ErrorCode.EFFECTS_LOST,
           "the decision has committed, but a restore from a backup has lost its effects in this group");

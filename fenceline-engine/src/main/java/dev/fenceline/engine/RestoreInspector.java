@@ -2,12 +2,15 @@ package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionRow;
+import dev.fenceline.protocol.wire.DecisionState;
 import dev.fenceline.protocol.wire.InspectedReservation;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
@@ -22,11 +25,17 @@ final class RestoreInspector {
   private static final int RESERVATION_PAGE_BYTES = 64 << 10;
 
   private final GroupState state;
+  private final Queries queries;
   private final Settlements settlements;
   private final ParallelAttempts parallelAttempts;
 
-  RestoreInspector(GroupState state, Settlements settlements, ParallelAttempts parallelAttempts) {
+  RestoreInspector(
+      GroupState state,
+      Queries queries,
+      Settlements settlements,
+      ParallelAttempts parallelAttempts) {
     this.state = state;
+    this.queries = queries;
     this.settlements = settlements;
     this.parallelAttempts = parallelAttempts;
   }
@@ -70,6 +79,16 @@ final class RestoreInspector {
       inspection.getPartsList().forEach(part -> answer.addBranches(findBranch(part)));
       inspection.getPartsList().forEach(part -> answer.addNeedsNoMark(needsNoMark(part)));
     }
+    if (state.rules.followsRecoveryPlans()) {
+      for (int index = 0; index < inspection.getPartsCount(); index++) {
+        answer.addDecisionStates(
+            describeDecision(inspection.getParts(index).getDecision())
+                .setHasPart(answer.getHasPart(index)));
+      }
+      answer
+          .setPeerWatermark(state.restores.getPeerWatermark(inspection.getHomeGroup()))
+          .setWatermarkStartTimestamp(state.restores.getWatermarkStartTimestamp());
+    }
     if (inspection.getListsReservations()) {
       addReservations(inspection.getAfterTimestamp(), answer);
     }
@@ -88,6 +107,29 @@ final class RestoreInspector {
                 .orElse(0))
         .addAllConsumers(state.authorizer.listConsumers())
         .addAllVoidedRestores(state.restores.listAcceptedRestores(inspection.getHomeGroup()));
+  }
+
+  private DecisionState.Builder describeDecision(DecisionKey decision) {
+    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    DecisionRow row = state.decisions.getRow(decisionId);
+    DecisionState.Builder description =
+        DecisionState.newBuilder().setIsPruned(state.retention.isPruned(decision.getDate()));
+    if (DecisionIndex.isDecided(row)) {
+      description.setOutcome(row.getOutcome());
+    }
+    if (row.getIsPartMissing() && !state.commitOrder.isQueued(decisionId)) {
+      Query query = Query.newBuilder().setAppliedEffects(decision).build();
+      description.setIsPartMissing(
+          row.getAppliedLocationsCount() == 0
+              || queries
+                  .answerQuery(Principal.OPERATOR, query)
+                  .getAppliedEffects()
+                  .getIsRemainderMissing());
+    }
+    PartRepairs.Repair repair = PartRepairs.findRepair(state, decision);
+    return repair == null
+        ? description
+        : description.setRepair(repair.decision()).setRepairOutcome(repair.outcome());
   }
 
   private boolean needsNoMark(WinnerPart part) {

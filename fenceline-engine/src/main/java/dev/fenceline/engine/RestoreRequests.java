@@ -5,6 +5,7 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AttemptSettlement;
@@ -12,14 +13,17 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.ReinstatedResult;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreProgress;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the steps of the operator's acceptance of a restore. See docs/restore.md. */
@@ -32,12 +36,22 @@ final class RestoreRequests {
   private static final int MAX_SIGNATURE_BYTES = 64;
   private static final long MAX_TIMESTAMP = 1L << 53;
 
+  /** These steps are safe whichever recovery is in progress. */
+  private static final Set<RestoreRequest.StepCase> UNFENCED_STEPS =
+      Set.of(
+          RestoreRequest.StepCase.INSPECT,
+          RestoreRequest.StepCase.RESOLVE_ATTEMPT,
+          RestoreRequest.StepCase.READ_PLAN_CHUNK,
+          RestoreRequest.StepCase.VOID_LOST_BLOCKS,
+          RestoreRequest.StepCase.ACCEPT);
+
   private final GroupState state;
   private final CommitImport commits;
   private final Settlements settlements;
   private final ParallelAttempts parallelAttempts;
   private final RestoreInspector inspector;
   private final AttemptResolver resolver;
+  private final PartRepairs repairs;
 
   RestoreRequests(
       GroupState state,
@@ -46,11 +60,12 @@ final class RestoreRequests {
       ParallelAttempts parallelAttempts,
       AttemptResolver resolver) {
     this.resolver = resolver;
-    this.inspector = new RestoreInspector(state, settlements, parallelAttempts);
+    this.inspector = new RestoreInspector(state, queries, settlements, parallelAttempts);
     this.settlements = settlements;
     this.parallelAttempts = parallelAttempts;
     this.state = state;
     this.commits = new CommitImport(state, queries);
+    this.repairs = new PartRepairs(state);
   }
 
   static void checkTimestamp(long timestamp) throws RefusalException {
@@ -64,6 +79,73 @@ final class RestoreRequests {
       throws RefusalException {
     Authorizer.checkRole(sender.equals(Principal.OPERATOR), sender, "accept a restore");
     state.budget.checkRoom(sender);
+    if (!state.rules.followsRecoveryPlans()) {
+      return executeCommonStep(sender, request);
+    }
+    checkRecoveryGeneration(request);
+    return switch (request.getStepCase()) {
+      case RECORD_MISSING_PART -> recordMissingPart(request);
+      case COMMIT_REPAIR ->
+          Results.encodeVerdict(
+              repairs
+                  .commitRepair(request.getCommitRepair())
+                  .setAttemptId(Restores.computeRequestDigest(request)));
+      case STORE_PLAN_CHUNK -> {
+        checkArgument(!request.getStorePlanChunk().getContent().isEmpty(), "the chunk is empty");
+        state.recoveryPlans.putChunk(request.getStorePlanChunk());
+        yield null;
+      }
+      case READ_PLAN_CHUNK ->
+          encodeAnswer(
+              request,
+              RestoreAnswer.newBuilder()
+                  .setPlanChunk(
+                      state.recoveryPlans.getChunk(
+                          request.getReadPlanChunk().getStartGeneration(),
+                          request.getReadPlanChunk().getIndex())));
+      default -> executeCommonStep(sender, request);
+    };
+  }
+
+  /** Stops a command that a later recovery has replaced, and a resumption without the plan. */
+  private void checkRecoveryGeneration(RestoreRequest request) throws RefusalException {
+    MembershipLog log = state.authorizer.getAppliedLog();
+    if (UNFENCED_STEPS.contains(request.getStepCase())) {
+      return;
+    }
+    if (request.getRecoveryGeneration() != log.getRecoveryGeneration()) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE,
+          "the step has recovery_generation=%s, but group=%s has %s; run the command again"
+              .formatted(
+                  request.getRecoveryGeneration(), state.group, log.getRecoveryGeneration()));
+    }
+    // A faulty replica can replay a step of an earlier history before this group has ordered the
+    // log.
+    checkArgument(
+        request.getRestartEpoch() == state.restores.getRestartEpoch()
+            || request.hasCompleteAttempt(),
+        "group=%s is not in the history with restart_epoch=%s"
+            .formatted(state.group, request.getRestartEpoch()));
+    if (request.hasResumeAfterTimestamp() && log.getRecoveryGeneration() != 0) {
+      RecoveryRecord recovery = log.findCurrentRecovery();
+      checkArgument(
+          recovery != null && state.recoveryPlans.containsPlan(recovery),
+          "group=" + state.group + " does not hold the recovery plan of the membership log");
+    }
+  }
+
+  private ByteString recordMissingPart(RestoreRequest request) throws RefusalException {
+    MissingPart missing = request.getRecordMissingPart().toBuilder().clearPart().build();
+    repairs.recordRepair(missing);
+    settlements.markMissingPart(missing.getDecision());
+    settlements.disableReservations(missing.getDecision());
+    return encodeAnswer(request, RestoreAnswer.newBuilder().setRecordedMissingPart(missing));
+  }
+
+  /** Executes a step that every rules version has. */
+  private @Nullable ByteString executeCommonStep(Principal sender, RestoreRequest request)
+      throws RefusalException {
     switch (request.getStepCase()) {
       case INSPECT -> {
         return encodeAnswer(request, inspector.inspectState(request.getInspect()));
@@ -247,32 +329,12 @@ final class RestoreRequests {
     }
     if (result.getIndex() == progress.getReinstatedCount()) {
       checkArgument(
-          progress.getCompletedTimestamp() == 0
-              || followsCompletion(result.getApplied(), progress)
-              || repeatsEarlierImport(result.getApplied()),
+          state.rules.followsRecoveryPlans()
+              || Version3Imports.mayReinstate(state, commits, result.getApplied()),
           "an earlier run has imported commits that follow every reinstated result");
       commits.reinstateResult(result.getApplied());
       state.restores.updateProgress().setReinstatedCount(result.getIndex() + 1);
     }
-  }
-
-  /**
-   * A backup from the end of an import holds completed commits. The record of its own history, or
-   * of a later one, repeats them, and continues after them.
-   */
-  private static boolean followsCompletion(Applied applied, RestoreProgress progress) {
-    return progress.getCompletedRestartEpoch() != 0
-        && applied.getOriginsList().stream()
-            .anyMatch(origin -> origin.getRestartEpoch() >= progress.getCompletedRestartEpoch());
-  }
-
-  /** The record also repeats the commits that an import before the last completion has applied. */
-  private boolean repeatsEarlierImport(Applied applied) throws RefusalException {
-    long keptRestartEpoch = Restores.getKeptRestartEpoch(state.lastReceipt);
-    return state.rules.recordsEpochOfCompletion()
-        && applied.getOriginsList().stream()
-            .anyMatch(origin -> origin.getRestartEpoch() > keptRestartEpoch)
-        && commits.isResultKept(applied);
   }
 
   private void recordCompletion(long timestamp) {
@@ -296,7 +358,7 @@ final class RestoreRequests {
     return Result.newBuilder().setRestore(answer).build().toByteString();
   }
 
-  private static void checkArgument(boolean isValid, String message) throws RefusalException {
+  static void checkArgument(boolean isValid, String message) throws RefusalException {
     if (!isValid) {
       throw new RefusalException(ErrorCode.INVALID_ARGUMENT, message);
     }

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.PeerWatermark;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Restore;
@@ -29,6 +30,7 @@ final class RestoreState {
   private final int group;
   private final List<Restore> restores;
   private final RestoreRow.Builder row;
+  private final Map<Integer, PeerWatermark> peerWatermarks = new TreeMap<>();
   private boolean isSuspended;
   private boolean isRowChanged;
 
@@ -44,12 +46,18 @@ final class RestoreState {
         value == null
             ? RestoreRow.newBuilder()
             : KeySpace.parseRow(RestoreRow.parser(), value).toBuilder();
+    row.getPeerWatermarksList()
+        .forEach(watermark -> peerWatermarks.put(watermark.getGroup(), watermark));
   }
 
   /** Suspends the group if the block after {@code lastReceipt} names a new restart epoch. */
   void startBlock(
       long restartEpoch, Receipt lastReceipt, long lastTimestamp, ExecutionRules rules) {
     unboundedCommitTimestamp = 0;
+    if (rules.followsRecoveryPlans() && !row.hasWatermarkStartTimestamp()) {
+      row.setWatermarkStartTimestamp(lastTimestamp);
+      isRowChanged = true;
+    }
     if (restartEpoch <= Restores.getRestartEpoch(lastReceipt)) {
       return;
     }
@@ -346,6 +354,35 @@ final class RestoreState {
     return false;
   }
 
+  /** Raises the watermark of the group of {@code receipt}, on whose result this group acts. */
+  void observeReceipt(Receipt receipt) {
+    if (!row.hasWatermarkStartTimestamp() || receipt.getIsSuspended()) {
+      return;
+    }
+    PeerWatermark watermark = getPeerWatermark(receipt.getGroup());
+    long restartEpoch = Restores.getRestartEpoch(receipt);
+    if (restartEpoch > watermark.getRestartEpoch()
+        || (restartEpoch == watermark.getRestartEpoch()
+            && receipt.getSequence() > watermark.getSequence())) {
+      peerWatermarks.put(
+          receipt.getGroup(),
+          PeerWatermark.newBuilder()
+              .setGroup(receipt.getGroup())
+              .setRestartEpoch(restartEpoch)
+              .setSequence(receipt.getSequence())
+              .build());
+      isRowChanged = true;
+    }
+  }
+
+  PeerWatermark getPeerWatermark(int otherGroup) {
+    return peerWatermarks.getOrDefault(otherGroup, PeerWatermark.getDefaultInstance());
+  }
+
+  long getWatermarkStartTimestamp() {
+    return row.getWatermarkStartTimestamp();
+  }
+
   /** Returns a receipt that holds only the declaration of the restores. */
   Receipt.Builder startReceipt() {
     return Receipt.newBuilder()
@@ -356,6 +393,7 @@ final class RestoreState {
 
   void captureChanges(Checkpoint checkpoint) {
     if (isRowChanged) {
+      row.clearPeerWatermarks().addAllPeerWatermarks(peerWatermarks.values());
       byte[] value = row.build().toByteArray();
       checkpoint.addChange(writer -> writer.put(KeySpace.RESTORE.createKey(0), value));
       isRowChanged = false;

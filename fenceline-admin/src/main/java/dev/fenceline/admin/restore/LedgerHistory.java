@@ -29,11 +29,13 @@ final class LedgerHistory {
   /**
    * The results of one block, or the applied effects of one entry that release 0.1.0 recorded.
    *
+   * @param receipt the default instance if {@code receiptHash} is null
    * @param receiptHash null for an entry of release 0.1.0, which has no receipts
    * @param isLost false for a block of the group's new history
    * @param isContiguous false after a gap in the record; {@code results} then has only verdicts
    */
   record RecordedBlock(
+      Receipt receipt,
       ResultOrigin origin,
       List<Result> results,
       @Nullable ByteString receiptHash,
@@ -54,10 +56,11 @@ final class LedgerHistory {
     void visitReceipt(Receipt receipt, ByteString hash, boolean isExpired) throws IOException;
   }
 
-  private final HolderAccess access;
+  private final RecoveryAccess access;
   private final CertificateVerifier verifier;
+  private long restartEpoch;
 
-  LedgerHistory(HolderAccess access) {
+  LedgerHistory(RecoveryAccess access) {
     this.access = access;
     this.verifier = access.getVerifier();
   }
@@ -75,6 +78,7 @@ final class LedgerHistory {
     }
     // Until a rewind ends, the status and the record show the earlier history, with every effect.
     Receipt last = readLastReceipt(group, status);
+    restartEpoch = Restores.getRestartEpoch(last);
     new RestoreLineage(access, head).checkReceipt(last);
     if (last.getSequence() > 0 && last.getEpoch() < Restores.getKeptRestartEpoch(head)) {
       // The shard has not followed an earlier restore, whose import the backup holds.
@@ -95,6 +99,19 @@ final class LedgerHistory {
         };
     readRecord(group, restore, checkLink, visitor);
     checkRecordComplete(status, head);
+  }
+
+  /** Returns the restart epoch of the last block of the record that is being visited. */
+  long getRestartEpoch() {
+    return restartEpoch;
+  }
+
+  static ResultOrigin describeBlock(Receipt receipt) {
+    return ResultOrigin.newBuilder()
+        .setRestartEpoch(Restores.getRestartEpoch(receipt))
+        .setEpoch(receipt.getEpoch())
+        .setSequence(receipt.getSequence())
+        .build();
   }
 
   private static void checkRecordComplete(LedgerStatus status, Receipt head) throws IOException {
@@ -247,7 +264,7 @@ final class LedgerHistory {
                 .setSequenceUncertainty(newBlockCount - 1)
                 .setEpoch(restore.getRestartEpoch() - 1)
                 .build();
-        visitBlock(origin, entry.getResultsList(), null, true);
+        visitBlock(Receipt.getDefaultInstance(), origin, entry.getResultsList(), null, true);
         sequence = entry.getSequence();
         receiptHash = null;
         return;
@@ -282,21 +299,20 @@ final class LedgerHistory {
       sequence = receipt.getSequence();
       receiptHash = Digests.computeDigest(Digests.Domain.RECEIPT, block.receiptBytes());
       receiptVisitor.visitReceipt(receipt, receiptHash, isExpired);
-      ResultOrigin origin =
-          ResultOrigin.newBuilder()
-              .setRestartEpoch(Restores.getRestartEpoch(receipt))
-              .setEpoch(receipt.getEpoch())
-              .setSequence(sequence)
-              .build();
       visitBlock(
-          origin,
+          receipt,
+          describeBlock(receipt),
           block.results(),
           receiptHash,
           Restores.isLost(restore, receipt.getEpoch(), sequence));
     }
 
     private void visitBlock(
-        ResultOrigin origin, List<ByteString> results, @Nullable ByteString hash, boolean isLost)
+        Receipt receipt,
+        ResultOrigin origin,
+        List<ByteString> results,
+        @Nullable ByteString hash,
+        boolean isLost)
         throws IOException {
       boolean isContiguous = prunedSequence == 0;
       List<Result> parsed =
@@ -304,7 +320,7 @@ final class LedgerHistory {
               .map(StreamBlock::parseResult)
               .filter(result -> isContiguous || result.hasVerdict())
               .toList();
-      visitor.visitBlock(new RecordedBlock(origin, parsed, hash, isLost, isContiguous));
+      visitor.visitBlock(new RecordedBlock(receipt, origin, parsed, hash, isLost, isContiguous));
     }
   }
 }

@@ -21,7 +21,7 @@ public final class LostCertificates {
    */
   public static void recordLostCertificates(
       ClusterDirectory directory,
-      HolderAccess access,
+      RecoveryAccess access,
       Receipt head,
       CertificateSource files,
       PrintWriter warnings)

@@ -22,20 +22,21 @@ final class MissingTerminals {
   private MissingTerminals() {}
 
   /** Throws, with the commands that add them, if {@code group} lacks any. */
-  static void checkTerminals(RestoreSession session, int group) throws IOException {
+  static void checkTerminals(RecoverySession session, int group) throws IOException {
     List<String> unsignedNames =
-        session.config.terminals().keySet().stream()
-            .filter(name -> !MembershipChanges.isTerminalSigned(session.config, name))
+        session.getConfig().terminals().keySet().stream()
+            .filter(name -> !MembershipChanges.isTerminalSigned(session.getConfig(), name))
             .sorted()
             .toList();
     // Every backup has a terminal of the first cluster file, and none is ever removed.
-    if (session.config.terminals().size() == 1 || hasTerminals(session, group, unsignedNames)) {
+    if (session.getConfig().terminals().size() == 1
+        || hasTerminals(session, group, unsignedNames)) {
       return;
     }
     List<String> commands = new ArrayList<>();
     for (String name : unsignedNames) {
       if (!hasTerminals(session, group, List.of(name))) {
-        commands.add(formatAddition(session.config, name));
+        commands.add(formatAddition(session.getConfig(), name));
       }
     }
     throw new IOException(
@@ -44,18 +45,18 @@ final class MissingTerminals {
   }
 
   /** A group refuses to inspect a decision whose home is in an unknown terminal. */
-  private static boolean hasTerminals(RestoreSession session, int group, List<String> names)
+  private static boolean hasTerminals(RecoverySession session, int group, List<String> names)
       throws IOException {
     DecisionKey.Builder decision =
         DecisionKey.newBuilder()
             .setName("inspection")
-            .setDate(session.config.getSetting(Setting.DATE_GRANULARITY_SECONDS));
+            .setDate(session.getConfig().getSetting(Setting.DATE_GRANULARITY_SECONDS));
     List<WinnerPart> parts =
         names.stream()
             .map(name -> WinnerPart.newBuilder().setDecision(decision.setHome(name + "/z")).build())
             .toList();
     try {
-      session.inspectParts(group, parts);
+      session.readStates(group, parts);
       return true;
     } catch (IOException exception) {
       if (exception.getCause() instanceof FencelineException refusal

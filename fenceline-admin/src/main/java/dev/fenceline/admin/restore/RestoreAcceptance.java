@@ -1,99 +1,310 @@
 package dev.fenceline.admin.restore;
 
 import dev.fenceline.admin.receipt.CertificateSource;
-import dev.fenceline.admin.restore.RestoreSession.Inspection;
+import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RecoveryPlan;
+import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.RestoreStart;
 import java.io.IOException;
-import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Surveys a restored group's loss, signs the restore, imports what survives and resumes the group.
- */
+/** Recovers all suspended groups with one plan. See docs/restore-reference.md. */
 public final class RestoreAcceptance {
-  private final RestoreSession session;
-  private final Inspection restored;
-  private final int group;
-
-  public RestoreAcceptance(RestoreSession session, Inspection restored) {
-    this.session = session;
-    this.restored = restored;
-    group = restored.getGroup();
-  }
-
   /**
-   * Returns whether the group has resumed. It stays suspended if a holder was not read completely,
-   * unless {@code ignoresUnreachable} is set, and always if a holder contradicts the restore.
+   * So many running groups store a plan too, for a later restore from a backup that precedes it.
    */
-  public boolean acceptLoss(
-      CertificateSource files, boolean ignoresUnreachable, LossReport report, PrintWriter progress)
+  private static final int RUNNING_COPY_COUNT = 2;
+
+  private final RecoverySession session;
+  private final Path clusterRoot;
+  private final CertificateSource files;
+
+  /** An instance runs one command. {@code clusterRoot} gets the reports and a copy of the plan. */
+  public RestoreAcceptance(RecoveryAccess access, Path clusterRoot, CertificateSource files)
       throws IOException {
-    MissingTerminals.checkTerminals(session, group);
-    LossSurvey survey = new LossSurvey(session, restored, report);
-    LostDecisions lost = survey.collectLoss(files, /* voidsLostBlocks= */ true);
-    Map<Integer, Receipt> otherHeads = survey.getOtherHeads();
-    if (report.hasConflict() || (!report.isComplete() && !ignoresUnreachable)) {
-      new MissingEffects(session, group, report).reportMissingParts(lost, otherHeads);
-      return false;
-    }
-    RestoreStart importStart = RestoreSession.createImportStart(restored.receipt());
-    session.checkImportOrder(importStart, otherHeads);
-    report.lostReceipts.addRestore(restored.getRestore().getRestartEpoch());
-    publishSurveyedCuts(otherHeads.values());
-    signAndAnnounce(otherHeads.keySet());
-    session.access.publishImportStart(importStart);
-    session.checkImportOrder(importStart, otherHeads);
-    progress.println("Importing the lost decisions...");
-    new LossImport(session, restored, report, otherHeads).runImport(lost);
-    return true;
+    this.session = new RecoverySession(access);
+    this.clusterRoot = clusterRoot;
+    this.files = files;
+  }
+
+  /** Returns a fresh receipt of {@code group}. */
+  public Receipt readHead(int group) throws IOException {
+    return session.inspectGroup(group).receipt();
   }
 
   /**
-   * The import omits what another suspended group has lost. A later restore of that group must not
-   * bring those blocks back, since this group would lack their outcomes and parts unreported.
+   * Returns whether {@code group} is suspended, or has resumed under a plan that has yet to resume
+   * another group.
    */
-  private void publishSurveyedCuts(Collection<Receipt> otherHeads) throws IOException {
-    for (Receipt head : otherHeads) {
-      if (Restores.awaitsAcceptance(head)) {
-        session.access.publishRestore(head.getGroup(), Restores.getLastRestore(head));
+  public boolean isRecoveryPending(int group) throws IOException {
+    if (session.inspectGroup(group).isSuspended()) {
+      return true;
+    }
+    RecoveryRecord recovery = session.getLog().findCurrentRecovery();
+    if (recovery != null
+        && recovery.getRestoresList().stream().anyMatch(restore -> restore.getGroup() == group)) {
+      for (AcceptedRestore restore : recovery.getRestoresList()) {
+        Inspection head = session.inspectGroup(restore.getGroup());
+        if (head.isSuspended() && describeRestore(head).equals(restore)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Resumes every suspended group, unless the report {@linkplain RecoveryReport#isRefused is
+   * refused}.
+   *
+   * @param ignoresUnreachable whether an {@linkplain RecoverySource#isOptional optional} source may
+   *     be incomplete
+   * @param excludedGroups groups with fork evidence, which this and every later recovery leave out
+   */
+  public RecoveryReport acceptRestores(boolean ignoresUnreachable, Set<Integer> excludedGroups)
+      throws IOException {
+    for (int group : excludedGroups) {
+      if (!session.access.hasForkEvidence(group)) {
+        throw new IOException(
+            "group=%d cannot be excluded without evidence of its fork; start it, or restore it"
+                .formatted(group));
+      }
+    }
+    try (RecoveryReport report = new RecoveryReport(clusterRoot, ignoresUnreachable)) {
+      SortedMap<Integer, Inspection> heads = inspectGroups(excludedGroups, report);
+      List<Inspection> suspended = heads.values().stream().filter(Inspection::isSuspended).toList();
+      RecoveryRecord recovery = session.getLog().findCurrentRecovery();
+      boolean isContinued =
+          recovery != null
+              && excludedGroups.stream().allMatch(session.getLog()::isExcluded)
+              && recovery
+                  .getRestoresList()
+                  .containsAll(suspended.stream().map(RestoreAcceptance::describeRestore).toList());
+      report.openFiles("accept", suspended, isContinued);
+      if (suspended.isEmpty() || report.isRefused()) {
+        return report;
+      }
+      RecoveryPlan plan =
+          isContinued
+              ? readPlan(Objects.requireNonNull(recovery), heads.keySet())
+              : createPlan(heads, suspended, excludedGroups, report);
+      if (plan != null) {
+        PlanExecution execution = new PlanExecution(session, plan, heads);
+        report.addPlan(plan, execution.applyPlan());
+        execution.resumeGroups();
+      }
+      return report;
+    }
+  }
+
+  /** Reports what {@link #acceptRestores} would find now. It changes no group. */
+  public RecoveryReport previewRecovery() throws IOException {
+    try (RecoveryReport report = new RecoveryReport(clusterRoot, /* ignoresUnreachable= */ false)) {
+      SortedMap<Integer, Inspection> heads = inspectGroups(Set.of(), report);
+      report.openFiles(
+          "audit",
+          heads.values().stream().filter(Inspection::isSuspended).toList(),
+          /* isContinued= */ false);
+      RecoverySources sources = new RecoverySources(session, heads, files, clusterRoot, report);
+      sources.openSources();
+      RecoveryPlan plan = RecoveryPlanner.derivePlan(new RecoveryScanner(sources).scanSources());
+      report.addPlan(
+          plan,
+          plan.getGroupsList().stream()
+              .flatMap(
+                  group ->
+                      group.getMissingPartsList().stream()
+                          .map(missing -> PartStatus.predictStatus(group.getGroup(), missing)))
+              .toList());
+      return report;
+    }
+  }
+
+  /**
+   * For a group that has resumed: signs its restores again if their key is unlisted, and returns
+   * the status of each part that its last plan names.
+   */
+  public List<PartStatus> repeatAcceptance(int group) throws IOException {
+    Inspection head = session.inspectGroup(group);
+    signRestores(head);
+    for (RecoveryRecord recovery : session.getLog().listRecoveries().reversed()) {
+      if (recovery.getRestoresList().contains(describeRestore(head))) {
+        return new Repairs(session, head.receipt())
+            .commitRepairs(
+                readPlan(recovery, List.of(group)).getGroupsList().stream()
+                    .filter(plan -> plan.getGroup() == group)
+                    .flatMap(plan -> Repairs.listParts(plan, /* keepsEffects= */ false).stream())
+                    .toList());
+      }
+    }
+    // Release 0.2.0 could resume a group without the fence of another.
+    fenceGroups(session.inspectGroup(group), session.listGroups());
+    return List.of();
+  }
+
+  private SortedMap<Integer, Inspection> inspectGroups(
+      Set<Integer> excludedGroups, RecoveryReport report) {
+    SortedMap<Integer, Inspection> heads = new TreeMap<>();
+    for (int group : session.listGroups()) {
+      try {
+        if (!excludedGroups.contains(group)) {
+          heads.put(group, session.inspectGroup(group));
+        }
+      } catch (IOException exception) {
+        report.addUnreachable(
+            RecoverySource.ofGroup(group),
+            exception.getMessage()
+                + (session.access.hasForkEvidence(group)
+                    ? ". It has forked; --exclude-group %d gives it up for good".formatted(group)
+                    : ". No group can be ignored: start it, or restore it too"));
+      }
+    }
+    return heads;
+  }
+
+  /** Returns the plan once the membership log records it, or null if the report is refused. */
+  private @Nullable RecoveryPlan createPlan(
+      SortedMap<Integer, Inspection> heads,
+      List<Inspection> suspended,
+      Set<Integer> excludedGroups,
+      RecoveryReport report)
+      throws IOException {
+    startRecovery(heads, suspended);
+    RecoverySources sources = new RecoverySources(session, heads, files, clusterRoot, report);
+    sources.openSources();
+    if (report.isRefused()) {
+      return null;
+    }
+    report.recordLostReceipts();
+    for (CertifiedChain chain : sources.chains.values()) {
+      signRestores(chain.head);
+      // The other groups remember a signed restore, which exposes a later one that contradicts it.
+      fenceGroups(session.inspectGroup(chain.head.getGroup()), heads.keySet());
+      chain.reinstateBlocks();
+    }
+    RecoveryPlan plan = RecoveryPlanner.derivePlan(new RecoveryScanner(sources).scanSources());
+    if (report.isRefused()) {
+      return null;
+    }
+    List<Receipt> storingGroups =
+        Stream.concat(
+                suspended.stream(),
+                heads.values().stream()
+                    .filter(head -> !head.isSuspended())
+                    .limit(RUNNING_COPY_COUNT))
+            .map(Inspection::receipt)
+            .toList();
+    RecoveryRecord.Builder recovery =
+        new PlanStore(session, clusterRoot)
+            .storePlan(plan, storingGroups)
+            .addAllExcludedGroups(new TreeSet<>(excludedGroups));
+    suspended.forEach(head -> recovery.addRestores(describeRestore(head)));
+    session.publishChange(MembershipChange.newBuilder().setRecovery(recovery));
+    return plan;
+  }
+
+  /**
+   * Stops every earlier command, and has each group refuse the lost certificates. It then refreshes
+   * {@code heads}, since only this command changes the suspended groups from here on.
+   */
+  private void startRecovery(SortedMap<Integer, Inspection> heads, List<Inspection> suspended)
+      throws IOException {
+    for (Inspection head : suspended) {
+      MissingTerminals.checkTerminals(session, head.getGroup());
+    }
+    session.access.finalizeUpgrade();
+    for (Inspection head : suspended) {
+      session.publishChange(
+          MembershipChange.newBuilder()
+              .setRestoreStart(
+                  RestoreStart.newBuilder()
+                      .setGroup(head.getGroup())
+                      .setRestartEpoch(head.getRestore().getRestartEpoch())));
+    }
+    for (Map.Entry<Integer, Inspection> entry : heads.entrySet()) {
+      session.access.awaitMembership(entry.getKey());
+      Inspection head = session.inspectGroup(entry.getKey());
+      Inspection earlier = entry.setValue(head);
+      if (head.isSuspended() != earlier.isSuspended()
+          || !describeRestore(head).equals(describeRestore(earlier))) {
+        throw new IOException(
+            "group=%d was restored or has resumed meanwhile; run this command again"
+                .formatted(head.getGroup()));
+      }
+    }
+    List<Integer> suspendedGroups = suspended.stream().map(Inspection::getGroup).toList();
+    for (Inspection head : heads.values()) {
+      // A suspended group may have lost its own record of an earlier restore of a running one.
+      fenceGroups(head, head.isSuspended() ? heads.keySet() : suspendedGroups);
+    }
+  }
+
+  /**
+   * Has {@code groups} commit their refusal of the certificates that the restores of {@code
+   * restored} have lost.
+   */
+  private void fenceGroups(Inspection restored, Collection<Integer> groups) throws IOException {
+    RestoreRequest step = RestoreRequest.newBuilder().setVoidLostBlocks(restored.proof()).build();
+    for (int group : groups) {
+      if (group != restored.getGroup() && restored.receipt().getRestoresCount() > 0) {
+        session.access.awaitResult(session.access.submitStep(group, step));
       }
     }
   }
 
-  /**
-   * Reaches the groups that an earlier run ignored, and signs again if the signing key is unlisted.
-   */
-  public void repeatAcceptance() throws IOException {
-    signAndAnnounce(session.listOtherGroups(group));
-  }
-
-  /**
-   * The membership log and the other groups remember a signed restore, which exposes a later one
-   * that contradicts it.
-   */
-  private void signAndAnnounce(Collection<Integer> otherGroups) throws IOException {
-    session.access.publishRestore(group, restored.getRestore());
+  private void signRestores(Inspection head) throws IOException {
+    int group = head.getGroup();
+    if (session.getLog().getAcceptedRestartEpoch(group) < head.getRestore().getRestartEpoch()) {
+      session.publishChange(MembershipChange.newBuilder().setRestore(describeRestore(head)));
+    }
     session.access.awaitMembership(group);
-    Keyring keyring = session.verifier.getKeyring();
-    for (Restore restore : restored.receipt().getRestoresList()) {
-      if (!Restores.isAccepted(session.config, keyring, group, restore)) {
-        RestoreSession.awaitResult(
-            session.submitStep(
+    Keyring keyring = session.access.getVerifier().getKeyring();
+    for (Restore restore : head.receipt().getRestoresList()) {
+      if (!Restores.isAccepted(session.getConfig(), keyring, group, restore)) {
+        session.access.awaitResult(
+            session.access.submitStep(
                 group,
                 RestoreRequest.newBuilder()
                     .setRestartEpoch(restore.getRestartEpoch())
-                    .setAccept(Restores.signAcceptance(keyring, group, restore))));
+                    .setAccept(Restores.signAcceptance(keyring, group, restore))
+                    .build()));
       }
     }
-    Inspection signed = session.inspectGroup(group);
-    for (int otherGroup : otherGroups) {
-      session.voidLostBlocks(otherGroup, signed);
-    }
+  }
+
+  private RecoveryPlan readPlan(RecoveryRecord recovery, Collection<Integer> groups)
+      throws IOException {
+    PlanStore store = new PlanStore(session, clusterRoot);
+    return store
+        .readPlan(recovery, groups)
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "groups=%s lack the plan in %s".formatted(groups, store.getFile(recovery))));
+  }
+
+  private static AcceptedRestore describeRestore(Inspection head) {
+    return AcceptedRestore.newBuilder()
+        .setGroup(head.getGroup())
+        .setRestartEpoch(head.getRestore().getRestartEpoch())
+        .setKeptSequence(head.getRestore().getKeptSequence())
+        .build();
   }
 }

@@ -7,7 +7,7 @@ import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.util.List;
 
-/** Compares a suspended group's kept blocks and restores with what a holder knows of the group. */
+/** Compares a suspended group's kept blocks and restores with what a source knows of the group. */
 final class RestoreLineage {
   /** Resuming would fork the group or hide its loss, and another restore avoids that. */
   static final class ConflictException extends IOException {
@@ -24,7 +24,7 @@ final class RestoreLineage {
   /** The epoch of the last kept block, or {@link Long#MAX_VALUE} if there is none. */
   private final long keptEpoch;
 
-  RestoreLineage(HolderAccess access, Receipt head) throws IOException {
+  RestoreLineage(RecoveryAccess access, Receipt head) throws IOException {
     this.head = head;
     current = Restores.getLastRestore(head);
     List<StreamBlock> blocks =
@@ -35,7 +35,7 @@ final class RestoreLineage {
   }
 
   /** Throws unless {@code receipt} of the same group is kept, lost, or from the new history. */
-  void checkReceipt(Receipt receipt) throws IOException {
+  void checkReceipt(Receipt receipt) throws ConflictException {
     checkRestores(receipt.getRestoresList());
     if (Restores.getRestartEpoch(receipt) < current.getRestartEpoch()) {
       checkEpoch(receipt.getEpoch() + 1);
@@ -63,12 +63,12 @@ final class RestoreLineage {
    * Throws unless every history in {@code accepted} shares the kept blocks, and began before the
    * restart epoch. A sequence and an epoch tell a lost block from a kept one only then.
    */
-  void checkRestores(List<Restore> accepted) throws IOException {
+  void checkRestores(List<Restore> accepted) throws ConflictException {
     for (Restore other : accepted) {
       checkEpoch(other.getRestartEpoch());
       if (other.getRestartEpoch() > Restores.getKeptRestartEpoch(head)
           && other.getKeptSequence() < current.getKeptSequence()) {
-        throw new IOException(
+        throw new ConflictException(
             "the backup holds blocks of group=%d that the restore with restart_epoch=%d dropped; restore a backup that was taken after that restore, or one that ends at or below sequence=%d"
                 .formatted(head.getGroup(), other.getRestartEpoch(), other.getKeptSequence()));
       }

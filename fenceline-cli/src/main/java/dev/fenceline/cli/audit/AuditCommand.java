@@ -1,7 +1,8 @@
 package dev.fenceline.cli.audit;
 
 import dev.fenceline.admin.audit.Auditor;
-import dev.fenceline.admin.restore.LossSurvey;
+import dev.fenceline.admin.restore.NetworkRecoveryAccess;
+import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.PrincipalOption;
 import dev.fenceline.cli.verify.CertificateFiles;
@@ -118,22 +119,31 @@ public final class AuditCommand implements Callable<Integer> {
     auditor
         .getPendingRestores()
         .forEach(
-            (group, restore) -> {
-              output.println("ALARM: " + Restores.describeRestore(group, restore));
-              printLoss(directory, group, output);
-              output.println(
-                  "  The group is suspended until the operator runs: fenceline group accept-restore --group "
-                      + group);
-            });
+            (group, restore) ->
+                output.println("ALARM: " + Restores.describeRestore(group, restore)));
+    auditor.getPendingRestores().keySet().stream()
+        .findFirst()
+        .ifPresent(group -> printLoss(directory, group, output));
+    auditor
+        .getPendingRestores()
+        .keySet()
+        .forEach(
+            group ->
+                output.println(
+                    "  The group is suspended until the operator runs: fenceline group accept-restore --group "
+                        + group));
   }
 
+  /** Prints what survives of the loss of {@code group} and of every other suspended group. */
   private void printLoss(ClusterDirectory directory, int group, PrintWriter output) {
     if (!principalOption.selectPrincipal(directory).equals(Principal.OPERATOR)) {
       output.println("  Listing the loss needs the operator's key.");
       return;
     }
-    try {
-      LossSurvey.printLoss(directory, group, files, Auditor.TIMEOUT, output);
+    try (var access = new NetworkRecoveryAccess(directory, group, Auditor.TIMEOUT)) {
+      new RestoreAcceptance(access, directory.getRoot(), files)
+          .previewRecovery()
+          .printSummary(output);
     } catch (IOException exception) {
       output.println("  The loss cannot be listed: " + exception.getMessage());
     }

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.decision;
 
 import dev.fenceline.cli.restore.AcceptRestoreCommand;
+import dev.fenceline.cli.restore.RepairCommand;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.Principal;
@@ -19,12 +20,14 @@ import picocli.CommandLine.Option;
 /** The operator's commands for one group. */
 @Command(
     name = "group",
-    description = "Hand over a group's leadership, resume its pruning, or accept its restore.",
+    description =
+        "Hand over a group's leadership, resume its pruning, accept its restore, or repair its lost parts.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       GroupCommand.Handover.class,
       GroupCommand.ResumePruning.class,
-      AcceptRestoreCommand.class
+      AcceptRestoreCommand.class,
+      RepairCommand.class
     })
 public final class GroupCommand {
   @Command(

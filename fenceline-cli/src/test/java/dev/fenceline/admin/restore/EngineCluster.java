@@ -10,13 +10,16 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -29,16 +32,13 @@ import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Request;
-import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.protocol.wire.RestoreResumption;
-import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ import picocli.CommandLine;
  * Three engines and the external service's record of each, as the operator reaches them. Zone
  * {@code T01/zN} is in group N.
  */
-final class EngineCluster implements HolderAccess {
+final class EngineCluster implements RecoveryAccess {
   /** What a run of the acceptance has printed and reported. */
   record Acceptance(boolean hasResumed, String summary, Set<String> missingNames) {}
 
@@ -65,7 +65,7 @@ final class EngineCluster implements HolderAccess {
   private static final int PAGE_BLOCK_COUNT = 7;
   private static final Principal LEDGER = Principal.ofConsumer(0);
 
-  final ClusterConfig config = createConfig();
+  final ClusterConfig config;
   final List<EngineGroup> groups = new ArrayList<>();
   final Map<ByteString, byte[]> partsByDigest = new HashMap<>();
 
@@ -83,27 +83,29 @@ final class EngineCluster implements HolderAccess {
   /** Whether the record of a group's original history has only effects, as release 0.1.0's does. */
   boolean hasLegacyRecords;
 
+  /** So many blocks at the start of each record have only effects. */
+  int legacyBlockCount;
+
   boolean isLedgerDown;
   boolean ignoresUnreachable;
 
-  /** By group, the restores in the membership log of the operator's cluster file. */
-  final Map<Integer, List<Restore>> acceptedRestores = new HashMap<>();
-
-  /** By group, the highest restart epoch of the started restores in that log. */
-  final Map<Integer, Long> startedEpochs = new HashMap<>();
-
-  /** The accepted restores and the resumptions in that log, in order. */
-  final List<MembershipChange> membershipChanges = new ArrayList<>();
+  Set<Integer> forkedGroups = Set.of();
+  Set<Integer> excludedGroups = Set.of();
 
   boolean isMembershipLocked;
 
   /** The consumers with a key in the operator's directory. */
   List<Principal> consumersWithKeys = List.of(LEDGER);
 
-  private CertificateVerifier verifier =
-      new CertificateVerifier(config, new DigestKeyring(Principal.OPERATOR));
+  private CertificateVerifier verifier;
 
   EngineCluster() {
+    this(ProtocolVersion.LATEST);
+  }
+
+  EngineCluster(ProtocolVersion version) {
+    config = createConfig().withInitialProtocolVersion(version);
+    verifier = new CertificateVerifier(config, new DigestKeyring(Principal.OPERATOR));
     for (int group = 0; group < GROUP_COUNT; group++) {
       groups.add(new EngineGroup(config, group));
       records.put(group, List.of());
@@ -185,36 +187,37 @@ final class EngineCluster implements HolderAccess {
         .join();
   }
 
-  Acceptance acceptRestore(int group, Path directory, List<String> fileOptions) throws IOException {
-    RestoreSession session = new RestoreSession(this);
-    RestoreSession.Inspection restored = session.inspectGroup(group);
-    CertificateFiles files =
-        CommandLine.populateCommand(new CertificateFiles(), fileOptions.toArray(String[]::new));
+  MembershipLog getLog() {
+    return verifier.getConfig().log();
+  }
+
+  static CertificateFiles parseFiles(List<String> fileOptions) {
+    return CommandLine.populateCommand(new CertificateFiles(), fileOptions.toArray(String[]::new));
+  }
+
+  Acceptance acceptRestores(Path directory, List<String> fileOptions) throws IOException {
+    RecoveryReport report =
+        new RestoreAcceptance(this, directory, parseFiles(fileOptions))
+            .acceptRestores(ignoresUnreachable, excludedGroups);
     StringWriter summary = new StringWriter();
-    boolean hasResumed;
-    try (LossReport report = new LossReport(directory, "accept", group, restored.getRestore())) {
-      hasResumed =
-          new RestoreAcceptance(session, restored)
-              .acceptLoss(files, ignoresUnreachable, report, new PrintWriter(Writer.nullWriter()));
-      report.printSummary(new PrintWriter(summary));
-    }
-    assertThat(groups.get(group).isSuspended()).isNotEqualTo(hasResumed);
+    report.printSummary(new PrintWriter(summary));
     Set<String> missingNames = new HashSet<>();
-    String fileName =
-        "restores/group-%d-%d-accept.jsonl"
-            .formatted(group, restored.getRestore().getRestartEpoch());
     ObjectMapper mapper = new ObjectMapper();
-    for (String line : Files.readAllLines(directory.resolve(fileName))) {
-      JsonNode fields = mapper.readTree(line);
-      if (fields.path("type").asText().equals("missing_effects")) {
-        missingNames.add(fields.path("name").asText());
-      } else if (fields.path("type").asText().equals("unimported_outcome")
-          && fields.has("commit_timestamp")) {
-        // A line does not distinguish a rejection from that of a later attempt.
-        assertHomeLacksOutcome(fields);
+    for (Receipt head : report.listRestoredGroups()) {
+      assertThat(groups.get(head.getGroup()).isSuspended()).isEqualTo(report.isRefused());
+      String fileName =
+          "restores/group-%d-%d-accept.jsonl"
+              .formatted(head.getGroup(), Restores.getRestartEpoch(head));
+      for (String line : Files.readAllLines(directory.resolve(fileName))) {
+        JsonNode fields = mapper.readTree(line);
+        if (fields.path("type").asText().equals("missing_effects")) {
+          missingNames.add(fields.path("name").asText());
+        } else if (fields.path("type").asText().equals("unimported_outcome")) {
+          assertHomeLacksOutcome(fields);
+        }
       }
     }
-    return new Acceptance(hasResumed, summary.toString(), missingNames);
+    return new Acceptance(!report.isRefused(), summary.toString(), missingNames);
   }
 
   private void assertHomeLacksOutcome(JsonNode line) {
@@ -259,43 +262,51 @@ final class EngineCluster implements HolderAccess {
   }
 
   @Override
-  public void awaitMembership(int group) {}
-
-  @Override
-  public List<Restore> listAcceptedRestores(int group) {
-    return acceptedRestores.getOrDefault(group, List.of());
+  public void awaitMembership(int group) {
+    EngineGroup target = groups.get(group);
+    for (SignedChange change :
+        getLog().listChangesAfter(target.engine.getGroupConfig().getGeneration())) {
+      executeRequest(
+          group, Principal.ofReplica(group, 0), Request.newBuilder().setMembershipChange(change));
+    }
   }
 
   @Override
-  public void publishRestoreStart(int group, long restartEpoch) throws IOException {
+  public void fetchMembership() {}
+
+  @Override
+  public void finalizeUpgrade() throws IOException {
+    if (!getLog().getProtocolVersion().isAtLeast(ProtocolVersion.V4)) {
+      publishChange(
+          MembershipChanges.createVersionChange(ProtocolVersion.V4),
+          getLog().getRecoveryGeneration());
+    }
+  }
+
+  @Override
+  public int publishChange(MembershipChange.Builder change, int recoveryGeneration)
+      throws IOException {
     if (isMembershipLocked) {
       throw new IOException("too few replicas grant the membership lock");
     }
-    startedEpochs.merge(group, restartEpoch, Math::max);
+    if (getLog().getRecoveryGeneration() != recoveryGeneration) {
+      throw new IOException("another command has started a recovery; run this command again");
+    }
+    ClusterConfig file = verifier.getConfig();
+    setClusterFile(
+        MembershipChanges.applyChanges(
+            file, List.of(MembershipChanges.signChange(file, verifier.getKeyring(), change))));
+    return getLog().getGeneration();
   }
 
   @Override
-  public void publishRestore(int group, Restore restore) {
-    acceptedRestores.computeIfAbsent(group, _ -> new ArrayList<>()).add(restore);
-    membershipChanges.add(
-        MembershipChanges.createRestoreChange(
-                group, restore.getRestartEpoch(), restore.getKeptSequence())
-            .build());
+  public boolean hasForkEvidence(int group) {
+    return forkedGroups.contains(group);
   }
 
   @Override
-  public void publishImportStart(RestoreStart start) {
-    membershipChanges.add(MembershipChange.newBuilder().setRestoreStart(start).build());
-  }
-
-  @Override
-  public void publishResumption(RestoreResumption resumption) {
-    membershipChanges.add(MembershipChange.newBuilder().setRestoreResumption(resumption).build());
-  }
-
-  @Override
-  public List<MembershipChange> listMembershipChanges() {
-    return membershipChanges;
+  public long createNonce() {
+    return timeMs;
   }
 
   @Override
@@ -343,7 +354,7 @@ final class EngineCluster implements HolderAccess {
     for (; sequence <= record.size() && page.getEntriesCount() < PAGE_BLOCK_COUNT; sequence++) {
       BlockResults block = record.get(sequence - 1);
       LedgerEntry.Builder entry = page.addEntriesBuilder().setSequence(sequence);
-      if (isLegacyRecord(group)) {
+      if (isLegacyRecord(group) || sequence <= legacyBlockCount) {
         block.getResultsList().stream()
             .filter(result -> StreamBlock.getKind(result) == Result.KindCase.APPLIED)
             .forEach(entry::addResults);

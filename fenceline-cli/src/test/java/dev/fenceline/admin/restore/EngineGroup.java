@@ -13,6 +13,8 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.wire.Answer;
@@ -25,6 +27,7 @@ import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.server.storage.MemoryStateStore;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayList;
@@ -46,10 +49,12 @@ final class EngineGroup {
   private final ClusterConfig config;
   private final MemoryStateStore store = new MemoryStateStore(new ManualScheduler());
   private final List<StateMachine.BlockInput> inputs = new ArrayList<>();
+  private ClusterConfig knownConfig;
   private long restartEpoch;
 
   EngineGroup(ClusterConfig config, int group) {
     this.config = config;
+    knownConfig = config;
     this.group = group;
     var verifier =
         new CertificateVerifier(config, new DigestKeyring(Principal.ofReplica(group, 0)));
@@ -77,9 +82,18 @@ final class EngineGroup {
   /** Executes a block with one request. Its reply is the first of the returned results. */
   List<Reply> executeRequest(
       Principal sender, Request request, long timeMs, Map<ByteString, byte[]> parts) {
+    // A replica learns a change before it orders it.
+    List<SignedChange> changes =
+        new ArrayList<>(blocks.isEmpty() ? List.of() : engine.getGroupConfig().getChangesList());
+    if (request.hasMembershipChange()) {
+      changes.add(request.getMembershipChange());
+    }
+    if (changes.size() != knownConfig.getGeneration()) {
+      knownConfig = MembershipChanges.applyChanges(config, changes);
+    }
     ParsedBatch batch =
         ParsedBatch.parseBatch(
-            config,
+            knownConfig,
             group,
             Batches.signBatch(new DigestKeyring(sender), group, List.of(request)).batch());
     RequiredParts required = batch.listRequiredParts(epoch);
@@ -94,8 +108,8 @@ final class EngineGroup {
                 IntStream.range(0, required.getCount())
                     .mapToObj(index -> parts.get(required.getDigest(index)))
                     .toList(),
-                null,
-                RulesVersion.CURRENT,
+                blocks.isEmpty() ? GroupConfigs.createConfig(config, group) : null,
+                RulesVersion.NAMED_IN_BLOCKS,
                 restartEpoch));
     List<Reply> replies = new ArrayList<>();
     for (ByteString result : output.results().getResultsList()) {

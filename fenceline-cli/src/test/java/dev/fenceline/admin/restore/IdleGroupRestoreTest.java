@@ -3,17 +3,11 @@ package dev.fenceline.admin.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 0 is restored with all of its blocks after the other groups have pruned theirs. */
-class IdleGroupRestoreTest {
-  @TempDir Path directory;
-
-  private final EngineCluster cluster = new EngineCluster();
+class IdleGroupRestoreTest extends RecoveryTestBase {
 
   @Test
   void acceptsAFreshBackupOfAGroupWithRecentBlocks() throws IOException {
@@ -21,9 +15,6 @@ class IdleGroupRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A fresh backup of an idle group has the same hybrid clock as an old backup",
-      withExceptions = AssertionError.class)
   void acceptsAFreshBackupOfAGroupWithoutABlockForARetentionPeriod() throws IOException {
     acceptBackupAfterPruning(List.of(1, 2));
   }
@@ -42,7 +33,7 @@ class IdleGroupRestoreTest {
     EngineGroup source = cluster.groups.get(0);
     cluster.restoreGroup(source, source.blocks.size());
 
-    EngineCluster.Acceptance acceptance = cluster.acceptRestore(0, directory, List.of());
+    EngineCluster.Acceptance acceptance = cluster.acceptRestores(directory, List.of());
 
     assertThat(acceptance.hasResumed()).as(acceptance.summary()).isTrue();
   }

@@ -39,8 +39,7 @@ class LostReceiptRecordTest {
     Planner.Run saved = planner.commitEffects(0, false, Planner.createLine(0));
     cluster.restoreGroup(cluster.groups.get(0), keptSequence);
 
-    cluster.acceptRestore(
-        0, directory, planner.writeHistory(directory, List.of(kept, saved), true));
+    cluster.acceptRestores(directory, planner.writeHistory(directory, List.of(kept, saved), true));
 
     assertThat(Files.readAllLines(directory.resolve("restores/group-0-lost-receipts.txt")))
         .contains(formatReceiptHash(recorded), formatReceiptHash(saved))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
@@ -36,7 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Restores random groups from random backups, repeatedly and amid delayed messages. Every decision
- * that any holder knows must keep its outcome, and each missing effect must be reported and stay
+ * that any source knows must keep its outcome, and each missing effect must be reported and stay
  * missing. Only the effects of a decision's winner are applied, in commit order.
  */
 class RandomRestoreTest {
@@ -117,10 +118,8 @@ class RandomRestoreTest {
         restoreGroup(group);
       }
       Map<DecisionKey, ByteString> winners = collectKnownWinners();
-      for (int group : lostGroups) {
-        runWorkload(random.nextInt(20));
-        acceptRestore(group);
-      }
+      runWorkload(random.nextInt(20));
+      acceptRestores(lostGroups.getFirst());
       planner.resolveReservations();
       winners.putAll(collectAppliedWinners());
       checkOutcomes(winners);
@@ -129,8 +128,7 @@ class RandomRestoreTest {
       }
       planner.runs.stream().skip(firstRetainedRunIndex).forEach(this::checkEffects);
       cluster.groups.forEach(this::checkAppliedResults);
-      // While another group is suspended, a reservation with an unknown verdict can block a commit.
-      expectsNoLoss &= lostGroups.size() == 1 || hasFeasibleFiles;
+
       if (expectsNoLoss) {
         assertThat(reportedNames).isEmpty();
       }
@@ -168,7 +166,10 @@ class RandomRestoreTest {
     keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
   }
 
-  /** An odd seed loses the reports, and an even one copies those that an acceptance asks for. */
+  /**
+   * An odd seed loses the files of the plans, and an even one copies those that an acceptance asks
+   * for.
+   */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void appliesEachEffectOnceInSeparateDirectories(long seed) throws IOException {
@@ -265,10 +266,9 @@ class RandomRestoreTest {
     EngineGroup lost = cluster.groups.get(group);
     if (hasRefusedAcceptances) {
       restoreRandomBackup(lost);
-      int unreachableGroup = (group + random.nextInt(1, 3)) % EngineCluster.GROUP_COUNT;
-      cluster.isStepLost = (recipient, _) -> recipient == unreachableGroup;
-      assertThat(cluster.acceptRestore(group, directory, List.of()).hasResumed()).isFalse();
-      cluster.isStepLost = (_, _) -> false;
+      cluster.isLedgerDown = true;
+      assertThat(cluster.acceptRestores(directory, List.of()).hasResumed()).isFalse();
+      cluster.isLedgerDown = false;
       runWorkload(random.nextInt(20));
     }
     restoreRandomBackup(lost);
@@ -280,7 +280,7 @@ class RandomRestoreTest {
     cluster.restoreGroup(lost, keptSequence);
   }
 
-  private void acceptRestore(int group) throws IOException {
+  private void acceptRestores(int group) throws IOException {
     if (appendsBlockBeforeAcceptance) {
       cluster.appendBlock(group);
     }
@@ -288,34 +288,33 @@ class RandomRestoreTest {
         planner.writeHistory(directory, listSavedRuns(), supply == Supply.ALL_EFFECTS);
     EngineCluster.Acceptance acceptance =
         usesSeparateDirectories
-            ? acceptInNewDirectory(group, files)
-            : cluster.acceptRestore(group, directory, files);
+            ? acceptInNewDirectory(files)
+            : cluster.acceptRestores(directory, files);
     assertThat(acceptance.hasResumed()).as(acceptance.summary()).isTrue();
     reportedNames.addAll(acceptance.missingNames());
   }
 
-  private EngineCluster.Acceptance acceptInNewDirectory(int group, List<String> files)
-      throws IOException {
-    List<Path> reports;
+  private EngineCluster.Acceptance acceptInNewDirectory(List<String> files) throws IOException {
+    List<Path> plans;
     try (Stream<Path> paths = Files.walk(directory)) {
-      reports = paths.filter(path -> path.toString().endsWith("-accept.jsonl")).toList();
+      plans = paths.filter(path -> path.toString().endsWith(".pb")).toList();
     }
     Path operatorDirectory = Files.createTempDirectory(directory, "operator");
     cluster.ignoresUnreachable = hasLateFiles;
-    EngineCluster.Acceptance acceptance = cluster.acceptRestore(group, operatorDirectory, files);
+    EngineCluster.Acceptance acceptance = cluster.acceptRestores(operatorDirectory, files);
     if (acceptance.hasResumed()) {
       return acceptance;
     }
-    for (Path report : reports) {
-      Path copy = operatorDirectory.resolve("restores").resolve(report.getFileName());
+    for (Path plan : plans) {
+      Path copy = operatorDirectory.resolve("restores").resolve(plan.getFileName());
       if (acceptance.summary().contains(copy.toString()) && Files.notExists(copy)) {
-        Files.copy(report, copy);
+        Files.copy(plan, copy);
       }
     }
-    return cluster.acceptRestore(group, operatorDirectory, files);
+    return cluster.acceptRestores(operatorDirectory, files);
   }
 
-  /** Returns the branch id of each decision that a holder knows; an empty one for a rejection. */
+  /** Returns the branch id of each decision that a source knows; an empty one for a rejection. */
   private Map<DecisionKey, ByteString> collectKnownWinners() throws IOException {
     Map<DecisionKey, ByteString> winners = new HashMap<>();
     for (EngineGroup group : cluster.groups) {
@@ -445,9 +444,14 @@ class RandomRestoreTest {
     }
   }
 
-  private static long countAppliedEffects(EngineGroup group, DecisionKey decision) {
+  /** Counts the effects of {@code decision} and those of its repair. */
+  private long countAppliedEffects(EngineGroup group, DecisionKey decision) {
+    List<DecisionKey> decisions =
+        List.of(
+            decision,
+            RepairIds.createRepairId(cluster.config, decision, group.group).orElseThrow());
     return EngineGroup.streamResults(group.blocks)
-        .filter(result -> result.getApplied().getDecision().equals(decision))
+        .filter(result -> decisions.contains(result.getApplied().getDecision()))
         .flatMap(result -> result.getApplied().getVersionsList().stream())
         .filter(version -> version != 0)
         .count();

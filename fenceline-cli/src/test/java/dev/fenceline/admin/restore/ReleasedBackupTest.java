@@ -3,7 +3,6 @@ package dev.fenceline.admin.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -16,8 +15,6 @@ import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.MembershipChange;
-import dev.fenceline.protocol.wire.Result;
-import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,24 +32,18 @@ class ReleasedBackupTest {
 
   @Test
   void reconstructsNoOutcomeThatTheRecordHasAfterItsPart() throws IOException {
-    new Planner(cluster).commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
-    List<Result> results =
-        cluster.groups.get(0).blocks.stream()
-            .flatMap(block -> block.getResultsList().stream())
-            .map(StreamBlock::parseResult)
-            .toList();
+    Planner planner = new Planner(cluster);
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
+    cluster.legacyBlockCount = cluster.groups.get(0).blocks.size();
+    planner.abortDecision(run);
+    cluster.recordBlocks(0);
     cluster.restoreGroup(cluster.groups.get(0), 0);
-    RestoreSession.Inspection restored = new RestoreSession(cluster).inspectGroup(0);
 
-    try (var report = new LossReport(directory, "audit", 0, restored.getRestore())) {
-      var lost = new LostDecisions(cluster.config, restored.receipt(), restored.answer(), report);
-      recordResults(lost, results.stream().filter(Result::hasApplied).toList());
-      assertThat(lost.listIncompleteBranches()).hasSize(1);
+    assertThat(cluster.acceptRestores(directory, List.of()).summary())
+        .contains("without a certificate");
 
-      recordResults(lost, results.stream().filter(Result::hasVerdict).toList());
-
-      assertThat(lost.listOtherOutcomes()).isEmpty();
-    }
+    assertThat(cluster.groups.get(0).readOutcome(run.getDecision()))
+        .isEqualTo(Planner.parseOutcome(run.certificate.orElseThrow()));
   }
 
   @Test
@@ -61,9 +52,9 @@ class ReleasedBackupTest {
     cluster.restoreGroup(cluster.groups.get(0), 1);
     cluster.setClusterFile(addTerminal(cluster.config));
 
-    assertThatThrownBy(() -> cluster.acceptRestore(0, directory, List.of()))
+    assertThatThrownBy(() -> cluster.acceptRestores(directory, List.of()))
         .hasMessageContaining("Run `fenceline terminal add T02 --groups 0 --zone quay=0`, and");
-    assertThat(cluster.acceptedRestores).isEmpty();
+    assertThat(cluster.getLog().listRestores(0)).isEmpty();
   }
 
   @Test
@@ -80,9 +71,9 @@ class ReleasedBackupTest {
         MembershipChanges.signChange(file, new DigestKeyring(Principal.OPERATOR), change);
     cluster.setClusterFile(MembershipChanges.applyChanges(file, List.of(addition)));
 
-    assertThatThrownBy(() -> cluster.acceptRestore(0, directory, List.of()))
+    assertThatThrownBy(() -> cluster.acceptRestores(directory, List.of()))
         .hasMessageContaining("Run `fenceline terminal add T02 --groups 0 --zone quay=0`, and");
-    assertThat(cluster.acceptedRestores).isEmpty();
+    assertThat(cluster.getLog().listRestores(0)).isEmpty();
   }
 
   @Test
@@ -108,13 +99,6 @@ class ReleasedBackupTest {
     SignedChange repetition = MembershipChanges.signChange(signed, operator, change);
     assertThatThrownBy(() -> Membership.verifyChange(signed, repetition, operator))
         .hasMessageContaining("exists");
-  }
-
-  private static void recordResults(LostDecisions lost, List<Result> results) {
-    lost.addRecordedBlock(
-        "the external service",
-        new LedgerHistory.RecordedBlock(
-            ResultOrigin.getDefaultInstance(), results, null, true, true));
   }
 
   private static ClusterConfig addTerminal(ClusterConfig config) {

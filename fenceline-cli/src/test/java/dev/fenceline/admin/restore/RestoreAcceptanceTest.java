@@ -3,37 +3,28 @@ package dev.fenceline.admin.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.ErrorCode;
-import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An acceptance imports all that the holders have, or leaves the group suspended. */
-class RestoreAcceptanceTest {
+/** An acceptance imports all that the sources have, or leaves the group suspended. */
+class RestoreAcceptanceTest extends RecoveryTestBase {
   /** Who knows the history that a first restore began. */
-  enum Holder {
+  enum Source {
     CERTIFICATE,
     LEDGER,
     OTHER_GROUP
   }
-
-  @TempDir Path directory;
-
-  private final EngineCluster cluster = new EngineCluster();
-  private final Planner planner = new Planner(cluster);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -47,15 +38,17 @@ class RestoreAcceptanceTest {
     cluster.recordBlocks(0);
     restoreGroup(0, 0);
     cluster.isStepLost =
-        (group, step) -> {
-          boolean isLost =
-              group == 1 && (failsInspection ? step.hasInspect() : step.hasCompleteAttempt());
-          cluster.isStepLost = isLost ? (_, _) -> false : cluster.isStepLost;
-          return isLost;
-        };
+        (group, step) ->
+            group == 1 && (failsInspection ? step.hasInspect() : step.hasCompleteAttempt());
 
-    assertSuspended(List.of(), "UNREACHABLE: group=1: UNAVAILABLE: timeout");
-    acceptRestore(0, List.of());
+    if (failsInspection) {
+      assertRefused(List.of(), "UNREACHABLE: group=1: UNAVAILABLE: timeout");
+    } else {
+      assertThatThrownBy(() -> resumeGroups(List.of())).hasMessageContaining("timeout");
+    }
+    assertThat(cluster.groups.get(0).isSuspended()).isTrue();
+    cluster.isStepLost = (_, _) -> false;
+    resumeGroups(List.of());
     assertKeepsWinner(run);
   }
 
@@ -78,7 +71,7 @@ class RestoreAcceptanceTest {
         .forEach(index -> planner.commitEffects(1, false, Planner.createLease(1, 2L * index)));
     restoreGroup(0, keptSequence);
 
-    assertThat(acceptRestore(0, List.of()).missingNames()).isEmpty();
+    assertThat(resumeGroups(List.of()).missingNames()).isEmpty();
     assertKeepsWinner(run);
     assertThat(cluster.groups.get(0).readOutcome(run.getDecision()).getBranch().getPartsList())
         .hasSize(2);
@@ -95,11 +88,13 @@ class RestoreAcceptanceTest {
             .toList();
     cluster.recordBlocks(0);
     restoreGroup(0, 0);
-    restoreGroup(1, 1);
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
     // The middle of group 0's history is then among its 200 reconstructed outcomes.
     IntStream.range(0, 300).forEach(_ -> cluster.appendBlock(0));
-    acceptRestore(1, List.of());
+    restoreGroup(1, 1);
+
+    resumeGroups(List.of());
+
     fees.forEach(this::assertKeepsWinner);
   }
 
@@ -109,7 +104,7 @@ class RestoreAcceptanceTest {
         0, true, Planner.createLine(0), Planner.createLine(1), Planner.createLine(2));
     cluster.pruneBlocks();
     restoreGroup(0, cluster.groups.get(0).blocks.size());
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
   }
 
   @Test
@@ -118,32 +113,35 @@ class RestoreAcceptanceTest {
     planner.commitEffects(0, true, Planner.createLine(1));
     cluster.pruneBlocks();
     restoreGroup(0, 1);
-    assertSuspended(List.of(), "UNREACHABLE: group=1: it has pruned its blocks through");
+    assertRefused(List.of(), "UNREACHABLE: group=1: it has pruned blocks");
   }
 
   @ParameterizedTest
   @EnumSource
-  void refusesABackupOfADroppedHistory(Holder holder) throws IOException {
+  void refusesABackupOfADroppedHistory(Source source) throws IOException {
     IntStream.range(0, 40).forEach(_ -> planner.commitEffects(0, false, Planner.createLine(0)));
     EngineGroup original = cluster.groups.get(0);
     restoreGroup(0, 2);
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
     Planner.Run run = planner.commitEffects(0, false, Planner.createLease(0, 0));
-    if (holder == Holder.LEDGER) {
+    ClusterConfig currentFile = cluster.getVerifier().getConfig();
+    if (source == Source.LEDGER) {
       cluster.recordBlocks(0);
     }
-    if (holder != Holder.OTHER_GROUP) {
+    if (source != Source.OTHER_GROUP) {
       List.of(1, 2)
           .forEach(group -> cluster.groups.set(group, new EngineGroup(cluster.config, group)));
     }
+    cluster.setClusterFile(source == Source.OTHER_GROUP ? currentFile : cluster.config);
+    cluster.ignoresUnreachable = true;
     List<String> files =
         planner.writeHistory(
-            directory, holder == Holder.CERTIFICATE ? List.of(run) : List.of(), false);
+            directory, source == Source.CERTIFICATE ? List.of(run) : List.of(), false);
 
     cluster.restoreGroup(original, 40);
-    assertSuspended(files, "one that ends at or below sequence=2");
+    assertRefused(files, "one that ends at or below sequence=2");
     cluster.restoreGroup(original, 2);
-    acceptRestore(0, files);
+    resumeGroups(files);
   }
 
   @Test
@@ -151,11 +149,9 @@ class RestoreAcceptanceTest {
     IntStream.range(0, 4).forEach(_ -> planner.commitEffects(0, false, Planner.createLine(0)));
     EngineGroup original = cluster.groups.get(0);
     restoreGroup(0, 2);
-    cluster.isStepLost = (group, _) -> group == 2;
-    assertSuspended(List.of(), "UNREACHABLE: group=2");
-    cluster.isStepLost = (_, _) -> false;
+    assertRefusedAfterFence();
     cluster.restoreGroup(original, 4);
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
   }
 
   @Test
@@ -167,16 +163,16 @@ class RestoreAcceptanceTest {
         (group, step) -> {
           if (step.hasVoidLostBlocks()) {
             Receipt head = Restores.parseSignedReceipt(step.getVoidLostBlocks());
-            assertThat(cluster.startedEpochs)
-                .containsEntry(head.getGroup(), Restores.getRestartEpoch(head));
+            assertThat(cluster.getLog().getRestartEpoch(head.getGroup()))
+                .isEqualTo(Restores.getRestartEpoch(head));
             voidedGroups.add(head.getGroup());
           }
-          return group == 2;
+          return false;
         };
 
-    assertSuspended(List.of(), "UNREACHABLE: group=2");
+    assertRefusedAfterFence();
     assertThat(voidedGroups).containsExactlyInAnyOrder(0, 1);
-    assertThat(cluster.acceptedRestores).isEmpty();
+    assertThat(cluster.getLog().listRestores(0)).isEmpty();
   }
 
   @Test
@@ -185,7 +181,7 @@ class RestoreAcceptanceTest {
     cluster.isMembershipLocked = true;
     cluster.ignoresUnreachable = true;
 
-    assertThatThrownBy(() -> acceptRestore(0, List.of())).hasMessageContaining("membership lock");
+    assertThatThrownBy(() -> resumeGroups(List.of())).hasMessageContaining("membership lock");
     assertThat(cluster.groups.get(0).isSuspended()).isTrue();
   }
 
@@ -201,12 +197,10 @@ class RestoreAcceptanceTest {
     // Each restore advances the clock, and the attempt must not expire.
     cluster.timeMs -= 5_000;
     restoreGroup(0, 0);
-    cluster.isStepLost = (group, _) -> group == 2;
-    assertSuspended(List.of(), "UNREACHABLE: group=2");
-    cluster.isStepLost = (_, _) -> false;
+    assertRefusedAfterFence();
     cluster.timeMs -= 5_000;
     cluster.restoreGroup(original, original.blocks.size());
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
 
     planner.deliverMessages(_ -> true);
     assertThat(run.certificate).isPresent();
@@ -222,15 +216,15 @@ class RestoreAcceptanceTest {
     EngineGroup original = cluster.groups.get(1);
     restoreGroup(0, 1);
     restoreGroup(1, 1);
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
 
     cluster.restoreGroup(original, original.blocks.size());
 
-    EngineCluster.Acceptance refused = cluster.acceptRestore(1, directory, List.of());
+    EngineCluster.Acceptance refused = cluster.acceptRestores(directory, List.of());
     assertThat(refused.hasResumed()).isFalse();
     assertThat(refused.summary()).contains("one that ends at or below sequence=1");
     cluster.restoreGroup(original, 1);
-    acceptRestore(1, List.of());
+    resumeGroups(List.of());
   }
 
   @Test
@@ -238,10 +232,10 @@ class RestoreAcceptanceTest {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.get(0);
     restoreGroup(0, 1);
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
     cluster.groups.set(0, original.createRestored(1, cluster.groups.get(0).epoch - 1));
     cluster.ignoresUnreachable = true;
-    assertSuspended(List.of(), "CONFLICT: group=1: it knows a history of group=0 that has passed");
+    assertRefused(List.of(), "CONFLICT: group=1: it knows a history of group=0 that has passed");
   }
 
   @ParameterizedTest
@@ -256,7 +250,7 @@ class RestoreAcceptanceTest {
     cluster.restoreGroup(deposedLeader, 2);
     cluster.ignoresUnreachable = true;
 
-    assertSuspended(
+    assertRefused(
         planner.writeHistory(directory, recordedCount == 0 ? List.of(run) : List.of(), false),
         "another block at sequence=2 than the backup holds; restore the group again without");
   }
@@ -267,11 +261,11 @@ class RestoreAcceptanceTest {
     cluster.recordBlocks(0);
     restoreGroup(0, 0);
     cluster.ledgerStatus.addRecoveriesBuilder().setThroughSequence(9);
-    assertSuspended(List.of(), "its recovery is unfinished");
+    assertRefused(List.of(), "its recovery is unfinished");
     cluster.ledgerStatus.clear().setStreamError("POSITION_ACKNOWLEDGED: group=0");
-    assertSuspended(List.of(), "its delivery has stopped with POSITION_ACKNOWLEDGED");
+    assertRefused(List.of(), "its delivery has stopped with POSITION_ACKNOWLEDGED");
     cluster.ledgerStatus.setStreamError("RESTORE_PENDING: group=0");
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
   }
 
   @Test
@@ -279,11 +273,10 @@ class RestoreAcceptanceTest {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
     restoreGroup(0, 0);
     List<String> files = planner.writeHistory(directory, List.of(run), false);
-    cluster.isStepLost = (_, step) -> step.hasMarkMissingPart();
-    assertThatThrownBy(() -> acceptRestore(0, files)).hasMessageContaining("timeout");
+    cluster.isStepLost = (_, step) -> step.hasRecordMissingPart();
+    assertThatThrownBy(() -> resumeGroups(files)).hasMessageContaining("timeout");
     cluster.isStepLost = (_, _) -> false;
-    assertThat(acceptRestore(0, List.of()).missingNames())
-        .containsExactly(run.getDecision().getName());
+    assertThat(resumeGroups(List.of()).missingNames()).containsExactly(run.getDecision().getName());
   }
 
   @Test
@@ -298,9 +291,9 @@ class RestoreAcceptanceTest {
     cluster.recordBlocks(0);
     restoreGroup(0, keptSequence);
     cluster.isStepLost = (_, step) -> step.hasImportOutcome();
-    assertThatThrownBy(() -> acceptRestore(0, List.of())).hasMessageContaining("timeout");
+    assertThatThrownBy(() -> resumeGroups(List.of())).hasMessageContaining("timeout");
     cluster.isStepLost = (_, _) -> false;
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
     assertKeepsWinner(run);
   }
 
@@ -313,9 +306,8 @@ class RestoreAcceptanceTest {
     cluster.recordBlocks(1);
     restoreGroup(0, 0);
     restoreGroup(1, 0);
-    assertThat(acceptRestore(0, List.of()).missingNames())
-        .containsExactly(run.getDecision().getName());
-    assertThat(acceptRestore(1, List.of()).missingNames()).isEmpty();
+    assertThat(resumeGroups(List.of()).missingNames()).containsExactly(run.getDecision().getName());
+    assertApplied(1, run);
     assertKeepsWinner(run);
   }
 
@@ -328,9 +320,9 @@ class RestoreAcceptanceTest {
     var recovery =
         cluster.ledgerStatus.addRecoveriesBuilder().setEndEpoch(cluster.groups.get(0).epoch + 1);
     recovery.setSkipsCommands(true);
-    assertSuspended(List.of(), "its recovery is unfinished");
+    assertRefused(List.of(), "its recovery is unfinished");
     recovery.setSkipsCommands(false);
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
   }
 
   @Test
@@ -340,11 +332,11 @@ class RestoreAcceptanceTest {
     planner.commitEffects(0, false, Planner.createLine(0));
     restoreGroup(0, 0);
     cluster.ledgerStatus.setIsPositionUnverified(true).setStreamError("RESTORE_PENDING: group=0");
-    assertSuspended(List.of(), "its data may be an old copy");
+    assertRefused(List.of(), "its data may be an old copy");
     var recovery = cluster.ledgerStatus.addRecoveriesBuilder().setEndEpoch(1).setIsComplete(true);
-    assertSuspended(List.of(), "its data may be an old copy");
+    assertRefused(List.of(), "its data may be an old copy");
     recovery.setEndEpoch(cluster.groups.get(0).epoch + 1).setIsComplete(false);
-    acceptRestore(0, List.of());
+    resumeGroups(List.of());
   }
 
   @Test
@@ -353,7 +345,7 @@ class RestoreAcceptanceTest {
     restoreGroup(0, 0);
     long endEpoch = cluster.groups.get(0).epoch + 1;
     cluster.ledgerStatus.addRecoveriesBuilder().setEndEpoch(endEpoch).setHasLostEntries(true);
-    assertSuspended(List.of(), "its recovery is unfinished");
+    assertRefused(List.of(), "its recovery is unfinished");
   }
 
   @Test
@@ -361,66 +353,16 @@ class RestoreAcceptanceTest {
     Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0), Planner.createLine(1));
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
       restoreGroup(0, 0);
-      assertThat(acceptRestore(0, List.of()).missingNames())
+      assertThat(resumeGroups(List.of()).missingNames())
           .containsExactly(run.getDecision().getName());
-      assertThat(
-              cluster
-                  .groups
-                  .get(0)
-                  .readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()))
-                  .getRefusal()
-                  .getCode())
-          .isEqualTo(ErrorCode.EFFECTS_LOST);
+      assertMissing(0, run);
       cluster.recordBlocks(0);
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void importsACommitThatALosingReservationOfTheBackupWouldBlock(int loserHome) throws IOException {
-    planner.commitEffects(1, false, Planner.createLease(1, 0));
-    planner.commitEffects(loserHome, true, Planner.createLease(0, 0), Planner.createLease(1, 0));
-    Planner.Run run = planner.commitEffects(0, false, Planner.createLease(0, 0));
-    restoreGroup(0, 1);
-    assertThat(cluster.groups.get(0).engine.getReservationCount()).isOne();
-    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(run), true)).missingNames())
-        .isEmpty();
-  }
-
-  @Test
-  void importsACommitThatDependsOnAWinningReservationOfTheBackup() throws IOException {
-    planner.commitEffects(1, false, Planner.createLease(0, 0));
-    Planner.Run run =
-        planner.commitEffects(0, false, new Effect.ReleaseLease("T01/z0/berth", 0, "vessel"));
-    restoreGroup(0, 1);
-    assertThat(acceptRestore(0, planner.writeHistory(directory, List.of(run), true)).missingNames())
-        .isEmpty();
-  }
-
-  private void restoreGroup(int group, int keptSequence) {
-    cluster.restoreGroup(cluster.groups.get(group), keptSequence);
-  }
-
-  private EngineCluster.Acceptance acceptRestore(int group, List<String> files) throws IOException {
-    EngineCluster.Acceptance acceptance = cluster.acceptRestore(group, directory, files);
-    assertThat(acceptance.hasResumed()).as(acceptance.summary()).isTrue();
-    return acceptance;
-  }
-
-  private void assertSuspended(List<String> files, String expectedNote) throws IOException {
-    EngineCluster.Acceptance acceptance = cluster.acceptRestore(0, directory, files);
-    assertThat(acceptance.summary()).contains(expectedNote);
-    assertThat(acceptance.hasResumed()).isFalse();
-  }
-
-  private void assertKeepsWinner(Planner.Run run) {
-    planner.resolveReservations();
-    assertThat(
-            cluster
-                .groups
-                .get(run.attempt.homeGroup())
-                .readOutcome(run.getDecision())
-                .getBranchId())
-        .isEqualTo(run.attempt.getBranchId(0));
+  private void assertRefusedAfterFence() throws IOException {
+    cluster.isLedgerDown = true;
+    assertRefused(List.of(), "UNREACHABLE: the external service");
+    cluster.isLedgerDown = false;
   }
 }

@@ -45,7 +45,7 @@ class WithdrawnShardTest {
 
     cluster.setClusterFile(cluster.config);
 
-    assertThat(cluster.acceptRestore(0, directory, List.of()).hasResumed()).isTrue();
+    assertThat(cluster.acceptRestores(directory, List.of()).hasResumed()).isTrue();
     assertThat(cluster.groups.get(0).readOutcome(lost.getDecision()).getCommitTimestamp())
         .isPositive();
   }
@@ -72,7 +72,7 @@ class WithdrawnShardTest {
     cluster.appendBlock(0);
     cluster.restoreGroup(cluster.groups.get(0), 1);
 
-    assertThat(cluster.acceptRestore(0, directory, List.of()).hasResumed()).isTrue();
+    assertThat(cluster.acceptRestores(directory, List.of()).hasResumed()).isTrue();
   }
 
   @Test
@@ -80,7 +80,7 @@ class WithdrawnShardTest {
     cluster.consumersWithKeys = List.of();
     cluster.restoreGroup(new EngineGroup(editedFile, 0), 0);
 
-    assertThat(cluster.acceptRestore(0, directory, List.of()).hasResumed()).isFalse();
+    assertThat(cluster.acceptRestores(directory, List.of()).hasResumed()).isFalse();
   }
 
   @Test
@@ -108,7 +108,7 @@ class WithdrawnShardTest {
     cluster.setClusterFile(MembershipChanges.applyChanges(editedFile, List.of(change)));
     cluster.restoreGroup(cluster.groups.get(0), 1);
 
-    assertThat(cluster.acceptRestore(0, directory, List.of()).hasResumed()).isTrue();
+    assertThat(cluster.acceptRestores(directory, List.of()).hasResumed()).isTrue();
   }
 
   private ClusterConfig createClusterFile(Map<Principal, ClusterConfig.Member> members) {
@@ -123,7 +123,7 @@ class WithdrawnShardTest {
   }
 
   private void assertStaysSuspended(String expectedGroup) throws IOException {
-    EngineCluster.Acceptance acceptance = cluster.acceptRestore(0, directory, List.of());
+    EngineCluster.Acceptance acceptance = cluster.acceptRestores(directory, List.of());
     assertThat(acceptance.hasResumed()).isFalse();
     assertThat(acceptance.summary())
         .contains("UNREACHABLE: consumer-0", "lost blocks of " + expectedGroup);

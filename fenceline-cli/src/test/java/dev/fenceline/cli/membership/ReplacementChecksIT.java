@@ -12,11 +12,11 @@ import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.ScriptedReplicasFixture;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.ReplicaStatus;
-import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.IOException;
@@ -139,10 +139,12 @@ class ReplacementChecksIT extends ScriptedReplicasFixture {
 
   @Test
   void publishesARestoreAfterAnotherCommandReleasesTheDirectory() throws Exception {
-    Restore restore = Restore.newBuilder().setRestartEpoch(1_000).build();
+    var change = MembershipChanges.createRestoreChange(0, 1_000, 0);
     var publication =
         new FutureTask<>(
-            () -> RestorePublisher.publishRestore(directory, 0, restore, Duration.ofMinutes(1)));
+            () ->
+                RestorePublisher.publishChange(
+                    directory, 0, change, _ -> true, Duration.ofMinutes(1)));
     try (var _ = directory.acquireMembershipLock()) {
       Thread thread = Thread.ofPlatform().start(publication);
       await()

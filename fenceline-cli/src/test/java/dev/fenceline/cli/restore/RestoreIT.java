@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.admin.membership.RestorePublisher;
 import dev.fenceline.admin.receipt.LostReceipts;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.FreePorts;
@@ -26,10 +25,10 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.LockFile;
-import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.testkit.fixture.SampleBranch;
@@ -104,7 +103,7 @@ class RestoreIT {
         runCommand("backup", "--group=0", "--output", getBackup(0)).getOutput();
         importFromTheExternalService();
         waitForAnotherAcceptance(directory);
-        logRepeatedResumption();
+
         resumeAnIntactShardWithoutADeclaration();
         importFromAnotherGroupAndFiles();
         saveReceiptsAfterAFailingGroup();
@@ -205,17 +204,6 @@ class RestoreIT {
     assertThat(exitCode).succeedsWithin(TIMEOUT).isEqualTo(0);
   }
 
-  /** An overlapping acceptance sees only the changes after its own start. */
-  private void logRepeatedResumption() throws IOException {
-    var directory = cluster.getDirectory().reloadFiles();
-    MembershipLog log = directory.getConfig().log();
-    var resumption =
-        MembershipLog.parseChange(log.listChangesAfter(0).getLast()).getRestoreResumption();
-    assertThat(resumption.hasRestore()).isTrue();
-    assertThat(RestorePublisher.publishResumption(directory, resumption, TIMEOUT).getGeneration())
-        .isEqualTo(log.getGeneration() + 1);
-  }
-
   /** A restarted shard that has run every lost command needs no choice about them. */
   private void resumeAnIntactShardWithoutADeclaration() throws Exception {
     commitBranch(0, "delivered", createCommand(0, "before the restore"));
@@ -264,6 +252,10 @@ class RestoreIT {
             createCommand(0, "first"),
             new Effect.PostLedgerLine(zones.get(1) + "/fees", 5, 0, ""));
     Outcome.Committed recorded = commitBranch(1, "recorded", createLease(100));
+    Effect[] lateEffects = {
+      new Effect.PostLedgerLine(zones.get(0) + "/late", 7, 0, ""), createCommand(0, "late")
+    };
+    Outcome.Committed late = commitBranch(1, "late", lateEffects);
     client.awaitApplied(remote).join();
     var withheld =
         (Outcome.Certified) client.abort(client.createDecisionId(zones.get(0), "withheld")).join();
@@ -283,10 +275,13 @@ class RestoreIT {
                     "--history",
                     history)
                 .getOutput())
-        .doesNotContain("name=\"remote\"", "name=\"recorded\"")
+        .doesNotContain("name=\"remote\"")
+        .containsPattern("REPAIRED: .* name=\"recorded\"")
         .containsOnlyOnce("MISSING EFFECTS: the compensation of")
-        .containsOnlyOnce("MISSING EFFECTS: the decision")
-        .contains("name=\"certified\" has committed, but no holder has its effects");
+        .containsPattern("(?s)(MISSING EFFECTS: the decision.*){2}")
+        .doesNotContainPattern("(?s)(MISSING EFFECTS: the decision.*){3}")
+        .contains(
+            "name=\"certified\" has committed, but a restore has lost its effects in group=0");
     assertKeepsWinner(remote);
     assertKeepsWinner(certified);
     assertThat(client.readResource(zones.get(0) + "/berth").join().leases()).hasSize(2);
@@ -301,13 +296,45 @@ class RestoreIT {
     assertThat(client.compensate(certified.decision()).join().status())
         .isEqualTo(Compensation.Status.REVERSED);
     assertThat(client.readResource(zones.get(1) + "/fees").join().balance()).isZero();
+    assertThat(client.readResource(zones.get(0) + "/berth").join().leases()).hasSize(1);
+    repairAfterResumption(late, lateEffects);
     subscribeAgain();
     assertSubscriptionFails("does not cover this consumer's position");
     commitTransfers(4);
     assertHealthy();
     recordLostCertificateAfterResumption(withheld);
     checkReconstructedOutcome(
-        remote, createCommand(1, "first"), List.of(certified, (Outcome.Committed) reversal));
+        remote,
+        createCommand(1, "first"),
+        List.of(certified, (Outcome.Committed) reversal, recorded, late));
+  }
+
+  private void repairAfterResumption(Outcome.Committed late, Effect... effects) throws IOException {
+    CommandResult withoutHistory = runCommand("group", "repair", "--group=0");
+    assertThat(withoutHistory.exitCode()).isEqualTo(1);
+    assertThat(withoutHistory.output()).containsPattern("name=\"late\".* no history");
+
+    for (int runCount = 0; runCount < 2; runCount++) {
+      assertThat(
+              runCommand("group", "repair", "--group=0", "--history", writeHistory(late, effects))
+                  .getOutput())
+          .contains("has lost 4 parts, of which 2 are repaired");
+      assertThat(client.readResource(effects[0].resource()).join().balance()).isEqualTo(7);
+    }
+    try (var ledger = new LedgerClient(cluster.getDirectory(), Principal.OPERATOR, TIMEOUT)) {
+      assertThat(
+              ledger
+                  .readCommandState(
+                      effects[1].resource(), late.decision().toKey(), late.commitTimestamp())
+                  .join()
+                  .getState())
+          .isEqualTo(CommandState.COMMAND_UNKNOWN);
+    }
+    for (int callCount = 0; callCount < 2; callCount++) {
+      assertThat(client.compensate(late.decision()).join().status())
+          .isEqualTo(Compensation.Status.REVERSED);
+      assertThat(client.readResource(effects[0].resource()).join().balance()).isZero();
+    }
   }
 
   /** The missing parts of {@code incompleteCommits} must be the only violations. */
@@ -491,7 +518,7 @@ class RestoreIT {
         CertificateJson.formatCertificate(outcome.certificate()).toString());
   }
 
-  private Path writeHistory(Outcome.Committed committed, Effect effect) throws IOException {
+  private Path writeHistory(Outcome.Committed committed, Effect... effects) throws IOException {
     Path file = Files.createTempDirectory(root, "history").resolve("history.jsonl");
     ByteString branchId = committed.branchId().bytes();
     try (HistoryWriter writer = new HistoryWriter(file, new HistoryHeader("run", 0, 0, false))) {
@@ -500,7 +527,7 @@ class RestoreIT {
               new Call.Span(0, 1, 2),
               committed.decision().toKey(),
               1,
-              List.of(new Call.Branch(branchId, List.of(effect))),
+              List.of(new Call.Branch(branchId, List.of(effects))),
               new Call.Outcome(
                   Call.Status.COMMITTED,
                   branchId,

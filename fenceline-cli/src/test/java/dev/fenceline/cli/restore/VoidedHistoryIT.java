@@ -4,8 +4,7 @@ import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.fenceline.admin.restore.NetworkHolderAccess;
-import dev.fenceline.admin.restore.RestoreSession;
+import dev.fenceline.admin.restore.NetworkRecoveryAccess;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.LocalCluster;
@@ -13,6 +12,7 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.testkit.fixture.SigningGroup;
 import java.nio.file.Path;
@@ -35,12 +35,18 @@ class VoidedHistoryIT {
     ClusterLayout layout = ClusterLayout.createLocal(2, 1, 1, 0, basePort);
     try (LocalCluster cluster =
             LocalCluster.initialize(root, layout, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L));
-        var access = new NetworkHolderAccess(cluster.getDirectory(), TIMEOUT)) {
+        var access = new NetworkRecoveryAccess(cluster.getDirectory(), 0, TIMEOUT)) {
       cluster.startWithoutGateway();
       // The inspection gives group 0 a head.
-      new RestoreSession(access).inspectGroup(0);
+      access
+          .submitStep(
+              0,
+              RestoreRequest.newBuilder()
+                  .setInspect(RestoreInspection.getDefaultInstance())
+                  .build())
+          .join();
 
-      // Unlike RestoreSession.voidLostBlocks, this adds no RestoreStart to the membership log.
+      // Unlike an acceptance, this adds no RestoreStart to the membership log.
       CommitProof proof = createSuspendedProof(cluster.getDirectory());
       access.submitStep(1, RestoreRequest.newBuilder().setVoidLostBlocks(proof).build()).join();
 

@@ -179,6 +179,11 @@ public final class LedgerClient implements AutoCloseable {
     return readAppliedAnswer(group, decision)
         .thenCompose(
             answer -> {
+              if (answer.getIsRepaired()) {
+                // A repair has no commands, since a consumer may have run those of the lost part.
+                return CompletableFuture.completedFuture(
+                    CommandAnswer.newBuilder().setState(CommandState.COMMAND_UNKNOWN).build());
+              }
               List<Applied> results = AppliedParts.getCompleteResults(group, answer);
               if (results.stream()
                   .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))) {

@@ -37,6 +37,8 @@ public enum KeySpace {
   CONFIG(12),
   /** One row, with number 0. */
   RESTORE(15),
+  /** By the start generation of a recovery and a chunk index. */
+  RECOVERY_PLAN(16),
   /**
    * By date and result location. The value is a serialized Applied result. From a commit's third
    * result on, it has only the versions and the released lease ends.

@@ -44,6 +44,10 @@ final class ChangeValidator {
       case TERMINAL -> checkTerminal(change.getTerminal());
       case PIN -> checkGroup(change.getPin().getGroup());
       case RESTORE -> checkGroup(change.getRestore().getGroup());
+      case RECOVERY -> {
+        change.getRecovery().getRestoresList().forEach(restore -> checkGroup(restore.getGroup()));
+        change.getRecovery().getExcludedGroupsList().forEach(this::checkGroup);
+      }
       case RESTORE_START -> checkGroup(change.getRestoreStart().getGroup());
       case RESTORE_RESUMPTION -> checkGroup(change.getRestoreResumption().getRestore().getGroup());
       case VERSION -> {}

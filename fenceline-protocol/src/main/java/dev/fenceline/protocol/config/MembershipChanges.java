@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.config.ClusterConfig.Terminal;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.MemberChange;
@@ -135,6 +136,8 @@ public final class MembershipChanges {
               .formatted(
                   change.getRestoreResumption().getRestore().getGroup(),
                   change.getRestoreResumption().getRestore().getRestartEpoch());
+      case RECOVERY ->
+          "sign the recovery plan " + Digests.formatHex(change.getRecovery().getPlanDigest());
       case VERSION -> "switch to protocol version " + change.getVersion().getProtocolVersion();
       case KIND_NOT_SET -> "unknown";
     };

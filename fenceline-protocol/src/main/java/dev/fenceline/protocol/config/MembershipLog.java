@@ -10,10 +10,12 @@ import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +37,9 @@ public final class MembershipLog {
   private final Map<Integer, List<KeyReplacement>> replacementsByGroup;
   private final Map<Integer, List<Restore>> restoresByGroup = new HashMap<>();
   private final Map<Integer, Long> startedEpochsByGroup = new HashMap<>();
+  private final List<RecoveryRecord> recoveries = new ArrayList<>();
+  private final BitSet excludedGroups = new BitSet();
+  private int recoveryGeneration;
 
   private final ProtocolVersion initialVersion;
   private ProtocolVersion protocolVersion;
@@ -182,6 +187,31 @@ public final class MembershipLog {
     return restartEpoch;
   }
 
+  /** Lists the records of the recovery plans, oldest first. */
+  public List<RecoveryRecord> listRecoveries() {
+    return Collections.unmodifiableList(recoveries);
+  }
+
+  /** Returns the generation of the last change that starts a recovery or records its plan, or 0. */
+  public int getRecoveryGeneration() {
+    return recoveryGeneration;
+  }
+
+  /**
+   * Returns the record of the last plan, or null if there is none or a later recovery has started.
+   */
+  public @Nullable RecoveryRecord findCurrentRecovery() {
+    SignedChange change = findChange(recoveryGeneration);
+    return change != null && parseChange(change).hasRecovery()
+        ? recoveries.get(recoveries.size() - 1)
+        : null;
+  }
+
+  /** Returns whether a recovery has excluded {@code group} because of a fork. */
+  public boolean isExcluded(int group) {
+    return excludedGroups.get(group);
+  }
+
   /** Returns the first epoch of the group's current key set. */
   public long getKeyEpoch(int group) {
     KeyReplacement last = findLastReplacement(group);
@@ -241,6 +271,9 @@ public final class MembershipLog {
     log.protocolVersion = protocolVersion;
     log.restoresByGroup.putAll(restoresByGroup);
     log.startedEpochsByGroup.putAll(startedEpochsByGroup);
+    log.recoveries.addAll(recoveries);
+    log.excludedGroups.or(excludedGroups);
+    log.recoveryGeneration = recoveryGeneration;
     appended.forEach(log::addChange);
     return log;
   }
@@ -269,6 +302,11 @@ public final class MembershipLog {
     } else if (change.hasRestoreStart()) {
       RestoreStart start = change.getRestoreStart();
       startedEpochsByGroup.merge(start.getGroup(), start.getRestartEpoch(), Math::max);
+      recoveryGeneration = change.getGeneration();
+    } else if (change.hasRecovery()) {
+      recoveries.add(change.getRecovery());
+      change.getRecovery().getExcludedGroupsList().forEach(excludedGroups::set);
+      recoveryGeneration = change.getGeneration();
     } else if (change.hasVersion()) {
       raiseVersion(change.getVersion().getProtocolVersion());
     }

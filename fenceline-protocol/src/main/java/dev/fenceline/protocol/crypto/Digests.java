@@ -35,6 +35,8 @@ public final class Digests {
     MEMBERSHIP_CHANGE(21),
     LOST_RECEIPTS(22),
     SIGNED_STATEMENT(25),
+    RECOVERY_PLAN(30),
+    REPAIR_NAME(31),
     RELAYED_FRAME(13);
 
     private final byte tag;

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -194,6 +195,20 @@ public final class Restores {
         .setGroup(group)
         .setDigest(Digests.computeDigest(Digests.Domain.PART, part))
         .build();
+  }
+
+  /** Returns the commit of {@code applied}, with its part in {@code group}. */
+  public static WinnerPart describePart(int group, Applied applied) {
+    return WinnerPart.newBuilder()
+        .setDecision(applied.getDecision())
+        .setBranchId(applied.getBranchId())
+        .setCommitTimestamp(applied.getCommitTimestamp())
+        .setPart(describePart(group, applied.getPart()))
+        .build();
+  }
+
+  public static DecisionKey getCompensation(DecisionKey decision) {
+    return decision.toBuilder().setIsCompensation(true).build();
   }
 
   /** Returns the part in {@code group} that {@code outcome} lists. */

@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.query;
 
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import java.util.List;
@@ -15,8 +16,17 @@ public final class AppliedParts {
       throw new FencelineException(
           FencelineException.Code.EFFECTS_LOST,
           "the decision has committed, but a restore has lost some of its effects in group=%d; the histories of its resources show those that were applied"
-              .formatted(group));
+                  .formatted(group)
+              + describeRepair(answer));
     }
     return answer.getAppliedList();
+  }
+
+  /** Returns a clause that names the committed repair of a missing part, or no text. */
+  static String describeRepair(AppliedEffectsAnswer answer) {
+    return answer.getIsRepaired()
+        ? "; the decision with home=%s and name=%s has repaired them, without commands"
+            .formatted(Names.quote(answer.getRepair().getHome()), answer.getRepair().getName())
+        : "";
   }
 }

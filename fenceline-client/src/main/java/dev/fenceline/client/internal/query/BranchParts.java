@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public final class BranchParts {
 
   /** The groups of the outcome that have neither a result nor a record of its loss. */
   final SortedSet<Integer> unrecordedGroups = new TreeSet<>();
+
+  /** By group, the answers whose part is missing and has a repair. */
+  final SortedMap<Integer, AppliedEffectsAnswer> repairs = new TreeMap<>();
 
   /** By group, why it gave no answer. */
   final SortedMap<Integer, Throwable> failures = new TreeMap<>();
@@ -135,10 +139,13 @@ public final class BranchParts {
     return new FencelineException(
         FencelineException.Code.EFFECTS_LOST,
         "the decision has committed, but a restore has lost effects of it in %s; the histories of its resources show those that were applied"
-            .formatted(
-                listMissingGroups().isEmpty()
-                    ? "an unknown group"
-                    : "groups=" + listMissingGroups()));
+                .formatted(
+                    listMissingGroups().isEmpty()
+                        ? "an unknown group"
+                        : "groups=" + listMissingGroups())
+            + repairs.values().stream()
+                .map(AppliedParts::describeRepair)
+                .collect(Collectors.joining()));
   }
 
   private synchronized BranchParts addAnswer(
@@ -158,6 +165,8 @@ public final class BranchParts {
     }
     if (answer.getAppliedCount() > 0) {
       appliedParts.put(group, answer);
+    } else if (answer.hasRepair()) {
+      repairs.put(group, answer);
     } else if (Restores.findPart(outcome, group).isPresent()) {
       unrecordedGroups.add(group);
     }
@@ -179,6 +188,7 @@ public final class BranchParts {
         !Digests.computeBranchId(decision, branch.build()).equals(outcome.getBranchId());
     if (!hasUnknownPart) {
       lostGroups.retainAll(groups);
+      repairs.keySet().retainAll(groups);
       failures.keySet().retainAll(groups);
     }
     return this;

@@ -9,11 +9,13 @@ import dev.fenceline.client.internal.decision.Coordinator;
 import dev.fenceline.client.internal.decision.InfeasibleException;
 import dev.fenceline.client.internal.decision.Outcomes;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a decision applied, and commits the reverse under the derived decision id. */
@@ -38,6 +41,9 @@ public final class Compensator {
   public CompletableFuture<Compensation> compensateDecision(DecisionId original) {
     if (original.isCompensation()) {
       throw new IllegalArgumentException("a compensation cannot be compensated");
+    }
+    if (RepairIds.isRepair(original.toKey())) {
+      throw new IllegalArgumentException(RepairIds.COMPENSATION_REFUSAL);
     }
     return queries
         .readOutcomeAnswer(original)
@@ -60,7 +66,7 @@ public final class Compensator {
     DecisionId id = original.toCompensationId();
     return queries
         .readParts(original, outcome)
-        .thenApply(Compensator::createReversals)
+        .thenCompose(parts -> collectReversals(original, parts))
         .thenCompose(
             reversals ->
                 readRecordedResult(id, reversals)
@@ -69,6 +75,33 @@ public final class Compensator {
                             recorded
                                 .map(CompletableFuture::completedFuture)
                                 .orElseGet(() -> commitReversals(id, reversals))));
+  }
+
+  /** Aborts the repair of each missing part first, so that none commits after the compensation. */
+  private CompletableFuture<List<Reversal>> collectReversals(
+      DecisionId original, BranchParts parts) {
+    List<Reversal> reversals = createReversals(parts);
+    return mapConcurrently(
+            List.copyOf(parts.repairs.keySet()), group -> reverseRepair(original, group))
+        .thenApply(
+            repaired ->
+                Stream.concat(reversals.stream(), repaired.stream().flatMap(Optional::stream))
+                    .sorted(Comparator.comparingInt(Reversal::group))
+                    .toList());
+  }
+
+  private CompletableFuture<Optional<Reversal>> reverseRepair(DecisionId original, int group) {
+    return queries
+        .abortRepair(original, group)
+        .thenCompose(
+            repair ->
+                repair.isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    // The first read fails if a restore has lost the compensation's own part.
+                    : queries
+                        .readAppliedEffects(original.toCompensationId(), group)
+                        .thenCompose(unused -> readReversal(repair.get(), group))
+                        .thenApply(Optional::of));
   }
 
   /** A part that a restore has lost entirely has left nothing to reverse. */

@@ -11,12 +11,14 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ResumePruningRequest;
+import dev.fenceline.protocol.wire.Verdict;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -95,6 +97,12 @@ public final class Operations implements ClusterOperations {
 
   CompletableFuture<QueryResult> runQuery(int group, Query query, Duration timeout) {
     return dispatcher.startCall(createRead(group, query, /* hasDefaultTimeout= */ false), timeout);
+  }
+
+  CompletableFuture<Verdict> abortRepair(int group, DecisionKey original) {
+    return CompletableFuture.supplyAsync(sessions::createMessageId, dispatcher::execute)
+        .thenCompose(
+            nonce -> dispatcher.startCall(new RepairAbortCall(sessions, group, original, nonce)));
   }
 
   private QuorumRead createRead(int group, Query query, boolean hasDefaultTimeout) {

@@ -25,6 +25,7 @@ import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
@@ -177,6 +178,20 @@ public final class Queries {
   public CompletableFuture<BranchParts> readParts(DecisionId id, DecisionOutcome outcome) {
     return BranchParts.readParts(
         encoder.getGroupCount(), id.toKey(), outcome, group -> readAppliedAnswer(id, group));
+  }
+
+  /**
+   * Keeps the missing part of {@code original} from being repaired. Returns a repair that has
+   * committed.
+   */
+  CompletableFuture<Optional<DecisionId>> abortRepair(DecisionId original, int group) {
+    return operations
+        .abortRepair(group, original.toKey())
+        .thenApply(
+            verdict ->
+                verdict.getOutcome().getKind() == OutcomeKind.COMMITTED
+                    ? Optional.of(DecisionId.fromKey(verdict.getDecision()))
+                    : Optional.empty());
   }
 
   private CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(DecisionId id, int group) {

@@ -17,22 +17,22 @@ import dev.fenceline.client.stream.StreamListener;
 import dev.fenceline.client.stream.StreamPosition;
 import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.MembershipChange;
-import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.protocol.wire.RestoreResumption;
-import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
@@ -41,16 +41,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Connects to the groups and to the external service with the operator's keys. */
-public final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
+public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseable {
   private static final Pattern CONSUMER_KEY_FILE =
       Pattern.compile("consumer-([0-9]{1,5})\\.signing\\.pem");
 
   private final ClusterDirectory directory;
+  private final int restoredGroup;
   private final Duration timeout;
   private final OlderPins olderPins;
   private final CertificateVerifier verifier;
@@ -60,8 +63,12 @@ public final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
   private final NettyNode node;
   private final StreamConsumer consumer;
 
-  /** {@code timeout} applies to each request. */
-  public NetworkHolderAccess(ClusterDirectory directory, Duration timeout) {
+  /**
+   * {@code restoredGroup} exchanges the membership changes. {@code timeout} applies to each
+   * request.
+   */
+  public NetworkRecoveryAccess(ClusterDirectory directory, int restoredGroup, Duration timeout) {
+    this.restoredGroup = restoredGroup;
     this.directory = directory;
     this.timeout = timeout;
     clientNode = new NettyNode(directory, Principal.OPERATOR);
@@ -112,37 +119,59 @@ public final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
   }
 
   @Override
-  public List<Restore> listAcceptedRestores(int group) {
-    return verifier.getConfig().log().listRestores(group);
+  public void fetchMembership() {
+    // A replica sends its changes before its status.
+    GroupStatuses.readStatuses(client, restoredGroup, _ -> true).join();
   }
 
   @Override
-  public void publishRestoreStart(int group, long restartEpoch) throws IOException {
-    if (verifier.getConfig().log().getRestartEpoch(group) < restartEpoch) {
-      adoptChanges(RestorePublisher.publishRestoreStart(directory, group, restartEpoch, timeout));
+  public void finalizeUpgrade() throws IOException {
+    Predicate<MembershipLog> isPending =
+        log -> !log.getProtocolVersion().isAtLeast(ProtocolVersion.V4);
+    if (isPending.test(verifier.getConfig().log())) {
+      adoptChanges(
+          RestorePublisher.publishChange(
+              directory,
+              restoredGroup,
+              MembershipChanges.createVersionChange(ProtocolVersion.V4),
+              isPending,
+              timeout));
     }
   }
 
   @Override
-  public void publishRestore(int group, Restore restore) throws IOException {
-    adoptChanges(RestorePublisher.publishRestore(directory, group, restore, timeout));
+  public int publishChange(MembershipChange.Builder change, int recoveryGeneration)
+      throws IOException {
+    boolean[] isDue = {false};
+    ClusterConfig changed =
+        RestorePublisher.publishChange(
+            directory,
+            restoredGroup,
+            change,
+            log -> {
+              isDue[0] = log.getRecoveryGeneration() == recoveryGeneration;
+              return isDue[0];
+            },
+            timeout);
+    if (!isDue[0]) {
+      throw new IOException(
+          "another command has started a recovery or signed a plan meanwhile; run this command again");
+    }
+    adoptChanges(changed);
+    return changed.getGeneration();
   }
 
   @Override
-  public void publishImportStart(RestoreStart start) throws IOException {
-    adoptChanges(RestorePublisher.publishImportStart(directory, start, timeout));
+  public boolean hasForkEvidence(int group) {
+    return EvidenceFiles.loadSavedForks(
+            directory.getRoot().resolve(EvidenceFiles.DIRECTORY_NAME), verifier)
+        .stream()
+        .anyMatch(fork -> fork.identifiesGroup() && fork.group() == group);
   }
 
   @Override
-  public void publishResumption(RestoreResumption resumption) throws IOException {
-    adoptChanges(RestorePublisher.publishResumption(directory, resumption, timeout));
-  }
-
-  @Override
-  public List<MembershipChange> listMembershipChanges() {
-    return verifier.getConfig().log().listChangesAfter(0).stream()
-        .map(MembershipLog::parseChange)
-        .toList();
+  public long createNonce() {
+    return ThreadLocalRandom.current().nextLong();
   }
 
   /** The client's connections deliver the changes before any later step. */
@@ -176,7 +205,7 @@ public final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
         node.call(
             () -> consumer.subscribe(group, StreamPosition.afterSequence(afterSequence), listener));
     try {
-      return RestoreSession.awaitResult(
+      return awaitResult(
               page.thenApply(Optional::of)
                   .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
           .orElseThrow(
@@ -201,7 +230,7 @@ public final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
   @Override
   public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
     if (ledger.isConsumed(group)) {
-      return Optional.of(RestoreSession.awaitResult(ledger.readStatus(group)));
+      return Optional.of(awaitResult(ledger.readStatus(group)));
     }
     if (GroupAssignments.mayHaveHadShard(verifier.getConfig())) {
       throw new IOException(
@@ -213,7 +242,7 @@ public final class NetworkHolderAccess implements HolderAccess, AutoCloseable {
 
   @Override
   public LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException {
-    return RestoreSession.awaitResult(ledger.readRecordPage(group, query));
+    return awaitResult(ledger.readRecordPage(group, query));
   }
 
   @Override

@@ -9,17 +9,16 @@ import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.MembershipChange;
-import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.protocol.wire.RestoreResumption;
-import dev.fenceline.protocol.wire.RestoreStart;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** The operator's requests to the groups and to the external service. */
-public interface HolderAccess {
+public interface RecoveryAccess {
   /** Consecutive proven blocks through {@code lastSequence}; none if they are pruned. */
   record Page(List<StreamBlock> blocks, long lastSequence) {}
 
@@ -38,22 +37,31 @@ public interface HolderAccess {
    */
   void awaitMembership(int group) throws IOException;
 
-  /** Lists the restores of {@code group} that the membership log has. */
-  List<Restore> listAcceptedRestores(int group);
+  /** Learns the membership changes that the cluster has. */
+  void fetchMembership() throws IOException;
 
-  /** Makes the membership log end every history of {@code group} before {@code restartEpoch}. */
-  void publishRestoreStart(int group, long restartEpoch) throws IOException;
+  /** Switches the cluster to the protocol version of recovery plans, unless it has that. */
+  void finalizeUpgrade() throws IOException;
 
-  /** Adds {@code restore} to the membership log, unless it is there. */
-  void publishRestore(int group, Restore restore) throws IOException;
+  /**
+   * Appends {@code change} to the membership log, and returns its generation. Throws, and appends
+   * nothing, unless {@code MembershipLog.getRecoveryGeneration()} is {@code recoveryGeneration}.
+   */
+  int publishChange(MembershipChange.Builder change, int recoveryGeneration) throws IOException;
 
-  /** Adds {@code start} to the membership log, unless it is there. */
-  void publishImportStart(RestoreStart start) throws IOException;
+  boolean hasForkEvidence(int group);
 
-  /** Appends {@code resumption} to the membership log. */
-  void publishResumption(RestoreResumption resumption) throws IOException;
+  long createNonce();
 
-  List<MembershipChange> listMembershipChanges();
+  /** Waits for {@code future}, and converts its failure. */
+  default <T> T awaitResult(CompletableFuture<T> future) throws IOException {
+    try {
+      return future.join();
+    } catch (CompletionException exception) {
+      Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+      throw new IOException(cause.getMessage(), cause);
+    }
+  }
 
   Page readPage(int group, long afterSequence) throws IOException;
 

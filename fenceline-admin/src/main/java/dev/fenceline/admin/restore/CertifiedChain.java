@@ -1,0 +1,256 @@
+package dev.fenceline.admin.restore;
+
+import dev.fenceline.admin.restore.RecoverySession.Inspection;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ReinstatedHeads;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ResultOrigin;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * What follows a suspended group's restore point: the contiguous blocks of the external service's
+ * record, and whatever an interrupted command has reinstated. Nothing else supplies effects. The
+ * chain can be long, so only a 64-bit key is kept for each of its outcomes and parts.
+ */
+final class CertifiedChain {
+  /** A part with the indexes of the writes that no result has applied so far. */
+  private record PartialPart(Applied applied, BitSet unappliedIndexes) {}
+
+  final Inspection head;
+
+  private final RecoverySession session;
+  private final LongSet outcomeKeys = new LongOpenHashSet();
+  private final LongSet partKeys = new LongOpenHashSet();
+
+  /** By commit timestamp. */
+  private final Map<Long, PartialPart> partialParts = new TreeMap<>();
+
+  /** The last block of each lost history, by its restart epoch. */
+  private final Map<Long, ResultOrigin> reinstatedHeads = new TreeMap<>();
+
+  /** The last block of the record that belongs to the recovery, or 0. */
+  private long recordedSequence;
+
+  private long resumedRestartEpoch;
+  private long resultCount;
+  private boolean hasDroppedBlock;
+
+  CertifiedChain(RecoverySession session, Inspection head) {
+    this.session = session;
+    this.head = head;
+    resumedRestartEpoch = Restores.getKeptRestartEpoch(head.receipt());
+  }
+
+  /** Indexes what an interrupted command has already put into the group. */
+  void indexOwnBlocks() throws IOException {
+    GroupScanner.scanResults(
+        session.access, head.receipt(), head.getRestore().getKeptSequence(), this::indexResult);
+  }
+
+  /**
+   * Verifies and indexes the record, up to the first block that an earlier plan has dropped. If it
+   * throws, the blocks so far still count.
+   */
+  void indexRecord(EarlierRecoveries earlier, LedgerHistory.Visitor visitor) throws IOException {
+    LedgerHistory history = new LedgerHistory(session.access);
+    history.visitBlocks(
+        head.receipt(),
+        block -> {
+          hasDroppedBlock |=
+              earlier.isDropped(head.getGroup(), history.getRestartEpoch(), block.origin());
+          if (block.isLost() && !hasDroppedBlock) {
+            block.results().forEach(this::indexResult);
+            recordedSequence = block.origin().getSequence();
+            visitor.visitBlock(block);
+          }
+        });
+  }
+
+  private void indexResult(Result result) {
+    if (result.getVerdict().hasOutcome()) {
+      outcomeKeys.add(
+          computeKey(
+              result.getVerdict().getDecision(),
+              result.getVerdict().getOutcome().getCommitTimestamp()));
+    } else if (result.hasApplied()) {
+      Applied applied = result.getApplied();
+      partKeys.add(computeKey(applied.getDecision(), applied.getCommitTimestamp()));
+      if (applied.getVersionsList().contains(0L)) {
+        indexPartialPart(applied);
+      }
+    }
+  }
+
+  private void indexPartialPart(Applied applied) {
+    List<Effect> effects = PartCodec.decodePart(applied.getPart().toByteArray());
+    BitSet unapplied = new BitSet();
+    for (int index = 0; index < effects.size(); index++) {
+      unapplied.set(
+          index,
+          applied.getVersions(index) == 0 && !(effects.get(index) instanceof Effect.ExpectVersion));
+    }
+    PartialPart earlier = partialParts.remove(applied.getCommitTimestamp());
+    if (earlier != null) {
+      unapplied.and(earlier.unappliedIndexes());
+    }
+    if (!unapplied.isEmpty()) {
+      partialParts.put(applied.getCommitTimestamp(), new PartialPart(applied, unapplied));
+    }
+  }
+
+  boolean containsOutcome(DecisionKey decision, long commitTimestamp) {
+    return outcomeKeys.contains(computeKey(decision, commitTimestamp));
+  }
+
+  boolean containsPart(DecisionKey decision, long commitTimestamp) {
+    return partKeys.contains(computeKey(decision, commitTimestamp));
+  }
+
+  /**
+   * Returns whether the restore has lost the block of {@code receipt}, and the record ends before
+   * it.
+   */
+  boolean dropsBlock(Receipt receipt) {
+    return receipt.getGroup() == head.getGroup()
+        && receipt.getSequence() > recordedSequence
+        && Restores.isLost(head.getRestore(), receipt.getEpoch(), receipt.getSequence());
+  }
+
+  private static long computeKey(DecisionKey decision, long commitTimestamp) {
+    return Restores.computeFingerprint(decision) + commitTimestamp;
+  }
+
+  /** Lists, in commit order, the parts that the chain applies to only some of their resources. */
+  List<Applied> listPartialParts() {
+    return partialParts.values().stream().map(PartialPart::applied).toList();
+  }
+
+  /** Requires {@link #reinstateBlocks}. */
+  List<ResultOrigin> listReinstatedHeads() {
+    return List.copyOf(reinstatedHeads.values());
+  }
+
+  /**
+   * Returns the restart epoch of the chain's last resumption, or 0. Requires {@link
+   * #reinstateBlocks}.
+   */
+  long getResumedRestartEpoch() {
+    return resumedRestartEpoch;
+  }
+
+  /** Reads the blocks that {@link #indexRecord} has taken again. */
+  void visitRecord(LedgerHistory.Visitor visitor) throws IOException {
+    if (recordedSequence == 0) {
+      return;
+    }
+    long[] visitedSequence = {0};
+    try {
+      new LedgerHistory(session.access)
+          .visitBlocks(
+              head.receipt(),
+              block -> {
+                if (block.origin().getSequence() <= recordedSequence) {
+                  visitor.visitBlock(block);
+                  visitedSequence[0] = block.origin().getSequence();
+                }
+              });
+    } catch (IOException exception) {
+      // The first read has already reported a failure after recordedSequence.
+      if (visitedSequence[0] < recordedSequence) {
+        throw exception;
+      }
+    }
+    if (visitedSequence[0] < recordedSequence) {
+      throw new IOException(
+          "the external service's record of group=%d no longer reaches sequence=%d; run this command again"
+              .formatted(head.getGroup(), recordedSequence));
+    }
+  }
+
+  /**
+   * Has the group repeat the record's outcomes, effects and marks. The group holds the progress.
+   */
+  void reinstateBlocks() throws IOException {
+    List<RestoreRequest.Builder> steps = new ArrayList<>();
+    visitRecord(
+        block -> {
+          block.results().forEach(result -> addSteps(block.origin(), result, steps));
+          if (block.isContiguous()) {
+            raiseHead(block.origin());
+          }
+          // A consumer that has missed an earlier restore needs its heads before the commits after
+          // it.
+          if (block.results().stream()
+              .anyMatch(result -> result.getRestore().getReinstatedHeadsCount() > 0)) {
+            recordHeads(steps);
+          } else if (steps.size() >= Limits.MAX_REQUESTS_PER_BATCH) {
+            flushSteps(steps);
+          }
+        });
+    recordHeads(steps);
+  }
+
+  private void addSteps(ResultOrigin origin, Result result, List<RestoreRequest.Builder> steps) {
+    RestoreRequest.Builder step = RestoreRequest.newBuilder();
+    RestoreAnswer answer = result.getRestore();
+    if (result.hasApplied()) {
+      long index = resultCount++;
+      if (index >= head.answer().getProgress().getReinstatedCount()) {
+        step.getReinstateResultBuilder()
+            .setIndex(index)
+            .setApplied(result.getApplied().toBuilder().addOrigins(origin));
+      }
+    } else if (result.getVerdict().hasOutcome()) {
+      step.getImportOutcomeBuilder()
+          .setDecision(result.getVerdict().getDecision())
+          .setOutcome(result.getVerdict().getOutcome());
+    } else if (answer.hasRecordedMissingPart()) {
+      step.setRecordMissingPart(answer.getRecordedMissingPart());
+    } else if (answer.hasMissingPart()) {
+      step.setMarkMissingPart(answer.getMissingPart());
+    } else if (answer.getResumeTimestamp() != 0) {
+      resumedRestartEpoch = origin.getRestartEpoch();
+    }
+    answer.getReinstatedHeadsList().forEach(this::raiseHead);
+    if (step.getStepCase() != RestoreRequest.StepCase.STEP_NOT_SET) {
+      steps.add(step);
+    }
+  }
+
+  private void raiseHead(ResultOrigin block) {
+    reinstatedHeads.merge(
+        block.getRestartEpoch(),
+        block,
+        BinaryOperator.maxBy(Comparator.comparingLong(ResultOrigin::getSequence)));
+  }
+
+  private void recordHeads(List<RestoreRequest.Builder> steps) throws IOException {
+    flushSteps(steps);
+    session.runStep(
+        head.receipt(),
+        RestoreRequest.newBuilder()
+            .setRecordHeads(ReinstatedHeads.newBuilder().addAllHeads(reinstatedHeads.values())));
+  }
+
+  private void flushSteps(List<RestoreRequest.Builder> steps) throws IOException {
+    session.runSteps(head.receipt(), steps);
+    steps.clear();
+  }
+}

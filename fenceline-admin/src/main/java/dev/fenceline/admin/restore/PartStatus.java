@@ -1,0 +1,65 @@
+package dev.fenceline.admin.restore;
+
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.MissingPart;
+
+/**
+ * What has become of one part that a restore has lost.
+ *
+ * @param detail the group's refusal if {@code state} is {@code INFEASIBLE}, and otherwise empty
+ */
+public record PartStatus(int group, MissingPart missing, State state, String detail) {
+  /** In every state but {@code REPAIRED}, the part's effects are absent. */
+  public enum State {
+    REPAIRED("its repair has committed"),
+    PLANNED("the acceptance will attempt its repair"),
+    ABORTED("its repair is aborted"),
+    COMPENSATED("the compensation leaves nothing to repair"),
+    INFEASIBLE("its repair is infeasible: "),
+    NO_HISTORY("no history has supplied them for `fenceline group repair`"),
+    NO_REPAIR(
+        "it gets no repair; check the histories of its resources before you commit them under a new decision");
+
+    private final String description;
+
+    State(String description) {
+      this.description = description;
+    }
+  }
+
+  /** Returns the status that an audit reports for a part of a plan that is not applied. */
+  static PartStatus predictStatus(int group, MissingPart missing) {
+    State state = missing.getPart().isEmpty() ? State.NO_HISTORY : State.PLANNED;
+    return new PartStatus(group, missing, missing.hasRepair() ? state : State.NO_REPAIR, "");
+  }
+
+  /** Returns whether {@code group repair} can still commit the part. */
+  public boolean isRepairPending() {
+    return state == State.INFEASIBLE || state == State.NO_HISTORY;
+  }
+
+  String describeCause() {
+    return (Restores.findPart(missing.getOutcome(), group).isPresent()
+            ? "a restore has lost its effects in group="
+            : "no source has all of its parts, so it may have had effects in group=")
+        + group
+        + ", and "
+        + state.description
+        + detail;
+  }
+
+  /** Returns one line for a terminal. */
+  public String formatLine() {
+    return "%s: %s has committed, but %s%s"
+        .formatted(
+            state == State.REPAIRED ? "REPAIRED" : "MISSING EFFECTS",
+            RecoveryReport.describeDecision(missing.getDecision()),
+            describeCause(),
+            missing.hasRepair()
+                ? " (repair home=%s name=%s)"
+                    .formatted(
+                        Names.quote(missing.getRepair().getHome()), missing.getRepair().getName())
+                : "");
+  }
+}

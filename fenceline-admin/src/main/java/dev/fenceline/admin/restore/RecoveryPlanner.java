@@ -1,0 +1,172 @@
+package dev.fenceline.admin.restore;
+
+import dev.fenceline.protocol.restore.RepairIds;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AttemptSettlement;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.DecisionState;
+import dev.fenceline.protocol.wire.GroupPlan;
+import dev.fenceline.protocol.wire.MissingPart;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.RecoveryPlan;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the plan of a recovery. The plan is a pure function of the scan. */
+final class RecoveryPlanner {
+  private final RecoveryScan scan;
+  private final RecoveryPlan.Builder plan = RecoveryPlan.newBuilder();
+  private final Map<Integer, GroupPlan.Builder> groups = new TreeMap<>();
+
+  private RecoveryPlanner(RecoveryScan scan) {
+    this.scan = scan;
+  }
+
+  static RecoveryPlan derivePlan(RecoveryScan scan) {
+    RecoveryPlanner planner = new RecoveryPlanner(scan);
+    scan.suspendedGroups().forEach(planner::addSuspendedGroup);
+    scan.decisions().values().forEach(planner::addDecision);
+    for (GroupPlan.Builder group : planner.groups.values()) {
+      List<MissingPart> parts =
+          group.getMissingPartsList().stream()
+              .sorted(Comparator.comparingLong(part -> part.getOutcome().getCommitTimestamp()))
+              .toList();
+      planner.plan.addGroups(group.clearMissingParts().addAllMissingParts(parts));
+    }
+    return planner.plan.build();
+  }
+
+  private void addSuspendedGroup(int group, RecoveryScan.SuspendedGroup suspended) {
+    getGroup(group)
+        .setRestore(
+            Restores.getLastRestore(suspended.head()).toBuilder()
+                .clearOperatorSignature()
+                .clearKeptEpoch())
+        .setKeptRestartEpoch(Restores.getKeptRestartEpoch(suspended.head()))
+        .addAllReinstatedHeads(suspended.reinstatedHeads())
+        .addAllPartialParts(suspended.partialParts());
+  }
+
+  private void addDecision(ScannedDecision decision) {
+    DecisionOutcome outcome = ProvenOutcomes.findOutcome(scan, decision);
+    decision.attempts.values().forEach(open -> settleAttempt(decision, open, outcome));
+    Stream.concat(decision.savedOutcomes.stream(), decision.droppedOutcomes.stream())
+        .filter(
+            saved ->
+                outcome == null
+                    ? !decision.homeState.getIsPruned()
+                    : !isSameOutcome(saved, outcome))
+        .distinct()
+        .forEach(
+            saved -> plan.addDroppedOutcomesBuilder().setDecision(decision.key).setOutcome(saved));
+    if (outcome == null) {
+      return;
+    }
+    if (decision.hasLostVote) {
+      plan.addVotedOutcomesBuilder().setDecision(decision.key).setOutcome(outcome);
+    }
+    if (!decision.homeState.hasOutcome()
+        && (scan.suspendedGroups().containsKey(decision.homeGroup)
+            || ProvenOutcomes.findBoundCommit(decision, outcome) != null)) {
+      getGroup(decision.homeGroup)
+          .addOutcomesBuilder()
+          .setDecision(decision.key)
+          .setOutcome(outcome);
+    }
+    decision.partStates.forEach(
+        (group, state) -> {
+          boolean isListed =
+              state.getIsPartMissing()
+                  ? scan.suspendedGroups().containsKey(group)
+                  : !state.getHasPart() && !state.getIsPruned();
+          if (isListed) {
+            getGroup(group).addMissingParts(describeMissingPart(decision, outcome, group, state));
+          }
+        });
+  }
+
+  /**
+   * A running group settles its own reservations, by the verdicts that the plan gives the homes.
+   */
+  private void settleAttempt(
+      ScannedDecision decision,
+      ScannedDecision.OpenAttempt open,
+      @Nullable DecisionOutcome outcome) {
+    if (outcome == null && !ProvenOutcomes.isAborted(scan, decision, open)) {
+      return;
+    }
+    for (int group : open.reservingGroups) {
+      if (scan.suspendedGroups().containsKey(group)) {
+        AttemptSettlement.Builder settlement =
+            getGroup(group)
+                .addSettlementsBuilder()
+                .setDecision(decision.key)
+                .setAttemptId(open.attempt.id());
+        if (outcome != null
+            && (group == decision.homeGroup
+                || outcome.getAttemptId().equals(open.attempt.id())
+                || Restores.findReconstructedWinner(outcome, open.attempt) >= 0)) {
+          settlement.setOutcome(outcome);
+        }
+      }
+    }
+  }
+
+  private MissingPart.Builder describeMissingPart(
+      ScannedDecision decision, DecisionOutcome outcome, int group, DecisionState state) {
+    MissingPart.Builder missing =
+        MissingPart.newBuilder()
+            .setDecision(decision.key)
+            .setOutcome(decision.completeBranch(outcome));
+    RecoveryScan.SuspendedGroup suspended = scan.suspendedGroups().get(group);
+    ScannedDecision.PlannedPart planned = decision.plannedParts.get(group);
+    if (suspended == null) {
+      return missing;
+    }
+    if (planned != null && isSameOutcome(planned.missing().getOutcome(), outcome)) {
+      // The earlier plan applies again as it was, unless the chain already has all that it did.
+      if (planned.missing().hasRepair()) {
+        missing.setRepair(planned.missing().getRepair());
+      }
+      if (planned.restartEpoch() > suspended.resumedRestartEpoch()) {
+        missing.setPart(planned.missing().getPart());
+      }
+    } else if (!state.getIsPartMissing()
+        && suspended.allowsRepairs()
+        && outcome.getCommitTimestamp() > suspended.keptTimestamp()
+        && !decision.key.getIsCompensation()) {
+      RepairIds.createRepairId(scan.config(), decision.key, group).ifPresent(missing::setRepair);
+      Restores.findPart(missing.getOutcome(), group)
+          .map(part -> decision.suppliedParts.get(part.getDigest()))
+          .ifPresent(missing::setPart);
+    }
+    // The repair of a lost repair commits through the entry of the original.
+    return isCompensated(decision) || RepairIds.isRepair(decision.key)
+        ? missing.clearPart()
+        : missing;
+  }
+
+  private boolean isCompensated(ScannedDecision decision) {
+    ScannedDecision compensation = scan.decisions().get(Restores.getCompensation(decision.key));
+    DecisionOutcome outcome =
+        compensation == null
+            ? decision.compensationState.getOutcome()
+            : ProvenOutcomes.findOutcome(scan, compensation);
+    return outcome != null && outcome.getKind() == OutcomeKind.COMMITTED;
+  }
+
+  /** A reconstructed outcome lacks the other fields. */
+  private static boolean isSameOutcome(DecisionOutcome first, DecisionOutcome second) {
+    return first.getKind() == second.getKind()
+        && first.getBranchId().equals(second.getBranchId())
+        && first.getCommitTimestamp() == second.getCommitTimestamp();
+  }
+
+  private GroupPlan.Builder getGroup(int group) {
+    return groups.computeIfAbsent(group, _ -> GroupPlan.newBuilder().setGroup(group));
+  }
+}

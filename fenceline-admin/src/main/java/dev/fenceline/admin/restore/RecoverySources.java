@@ -1,0 +1,228 @@
+package dev.fenceline.admin.restore;
+
+import dev.fenceline.admin.receipt.CertificateSource;
+import dev.fenceline.admin.restore.RecoverySession.Inspection;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.InspectedReservation;
+import dev.fenceline.protocol.wire.PeerWatermark;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RecoveryPlan;
+import dev.fenceline.protocol.wire.RecoveryRecord;
+import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreProgress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Opens the sources of a recovery, and reports each that is incomplete or contradicts a restore.
+ */
+final class RecoverySources {
+  final RecoverySession session;
+  final CertificateSource files;
+  final RecoveryReport report;
+
+  /** By group, the first inspection of each group that is not excluded. */
+  final SortedMap<Integer, Inspection> heads;
+
+  /** By suspended group. */
+  final SortedMap<Integer, CertifiedChain> chains = new TreeMap<>();
+
+  final EarlierRecoveries earlier = new EarlierRecoveries();
+
+  /**
+   * By suspended group. Every commit whose outcome or part its backup lacks has a higher timestamp.
+   */
+  private final Map<Integer, Long> lossTimestamps = new HashMap<>();
+
+  private final Map<Integer, RestoreLineage> lineages = new HashMap<>();
+  private final Path clusterRoot;
+
+  RecoverySources(
+      RecoverySession session,
+      SortedMap<Integer, Inspection> heads,
+      CertificateSource files,
+      Path clusterRoot,
+      RecoveryReport report) {
+    this.session = session;
+    this.heads = heads;
+    this.files = files;
+    this.clusterRoot = clusterRoot;
+    this.report = report;
+  }
+
+  /** It changes no group. */
+  void openSources() throws IOException {
+    readEarlierPlans();
+    earlier.addLog(session.getLog(), heads);
+    for (Inspection head : heads.values()) {
+      if (head.isSuspended()) {
+        openChain(head);
+      }
+    }
+    checkGroups();
+    files.visitCertificates(this::checkCertificate);
+  }
+
+  /** Returns whether the backup of {@code group} may lack a commit with this timestamp. */
+  boolean mayBeLost(int group, long commitTimestamp) {
+    return commitTimestamp > lossTimestamps.getOrDefault(group, Long.MAX_VALUE);
+  }
+
+  private void readEarlierPlans() throws IOException {
+    PlanStore store = new PlanStore(session, clusterRoot);
+    for (RecoveryRecord recovery : session.getLog().listRecoveries()) {
+      Optional<RecoveryPlan> plan = store.readPlan(recovery, heads.keySet());
+      plan.ifPresent(earlier::addPlan);
+      if (plan.isEmpty() && recovery.getRestoresList().stream().anyMatch(this::followsBackup)) {
+        report.addUnreachable(
+            new RecoverySource(store.getFile(recovery).toString(), true),
+            "a backup precedes this plan, and no group has it. Copy the file from the directory in which that restore was accepted, or restore a later backup. If the plan is lost, --ignore-unreachable gives up the outcomes that only it had, and all repairs");
+      }
+    }
+  }
+
+  private boolean followsBackup(AcceptedRestore restore) {
+    Inspection head = heads.get(restore.getGroup());
+    return head != null
+        && head.isSuspended()
+        && restore.getRestartEpoch() > Restores.getKeptRestartEpoch(head.receipt());
+  }
+
+  private void openChain(Inspection head) throws IOException {
+    int group = head.getGroup();
+    RestoreProgress progress = head.answer().getProgress();
+    lossTimestamps.put(
+        group,
+        LongStream.concat(
+                session.listReservations(group).stream()
+                    .mapToLong(InspectedReservation::getProposedTimestamp),
+                LongStream.of(progress.getLowestUnboundTimestamp()))
+            .filter(proposal -> proposal != 0)
+            .map(proposal -> proposal - 1)
+            .reduce(progress.getKeptTimestamp(), Math::min));
+    lineages.put(group, new RestoreLineage(session.access, head.receipt()));
+    checkRestores(RecoverySource.MEMBERSHIP_LOG, group, session.getLog().listRestores(group));
+    CertifiedChain chain = new CertifiedChain(session, head);
+    chains.put(group, chain);
+    chain.indexOwnBlocks();
+    try {
+      chain.indexRecord(
+          earlier,
+          block -> {
+            earlier.addReceipt(block.receipt());
+            report.addRecordedBlock(group, block);
+          });
+    } catch (RestoreLineage.ConflictException exception) {
+      report.addConflict(RecoverySource.LEDGER, exception);
+    } catch (IOException exception) {
+      report.addUnreachable(RecoverySource.LEDGER, String.valueOf(exception.getMessage()));
+    }
+    UnreadConsumers.reportConsumers(session.access, head, report);
+  }
+
+  /**
+   * Compares each group with each restore. Pruning continues during a scan, so this also follows
+   * it.
+   */
+  void checkGroups() throws IOException {
+    for (CertifiedChain chain : chains.values()) {
+      int restoredGroup = chain.head.getGroup();
+      for (int group : heads.keySet()) {
+        if (group == restoredGroup) {
+          continue;
+        }
+        RestoreAnswer answer = session.inspectGroup(group, restoredGroup).answer();
+        checkRestores(RecoverySource.ofGroup(group), restoredGroup, answer.getVoidedRestoresList());
+        answer.getVoidedRestoresList().stream()
+            .filter(restore -> isUnlogged(chain.head, restore))
+            .forEach(restore -> earlier.addResumption(restoredGroup, restore));
+        if (mayBeLost(restoredGroup, answer.getPrunedTimestamp())
+            && mayHaveUsedLostBlock(chain.head, answer)) {
+          report.addUnreachable(
+              RecoverySource.ofPrunedBlocks(group),
+              "it has pruned blocks that may hold commits which the backup of group=%d lacks. Restore a later backup, or add --ignore-unreachable"
+                  .formatted(restoredGroup));
+        }
+      }
+    }
+  }
+
+  /**
+   * The log lacks an acceptance from before release 0.2.0, and so cannot show that it was
+   * unfinished.
+   */
+  private boolean isUnlogged(Inspection restored, Restore restore) {
+    return Stream.concat(
+            Stream.of(restored.getRestore()),
+            session.getLog().listRestores(restored.getGroup()).stream())
+        .noneMatch(known -> known.getRestartEpoch() == restore.getRestartEpoch());
+  }
+
+  /** Every commit that two groups share rests on a certificate that one has shown to the other. */
+  private boolean mayHaveUsedLostBlock(Inspection restored, RestoreAnswer other) {
+    PeerWatermark watermark = other.getPeerWatermark();
+    long keptRestartEpoch = Restores.getKeptRestartEpoch(restored.receipt());
+    return !other.hasWatermarkStartTimestamp()
+        || mayBeLost(restored.getGroup(), other.getWatermarkStartTimestamp())
+        || watermark.getRestartEpoch() > keptRestartEpoch
+        || (watermark.getRestartEpoch() == keptRestartEpoch
+            && watermark.getSequence() > restored.getRestore().getKeptSequence());
+  }
+
+  private void checkRestores(RecoverySource source, int group, List<Restore> restores) {
+    try {
+      Objects.requireNonNull(lineages.get(group)).checkRestores(restores);
+    } catch (RestoreLineage.ConflictException exception) {
+      report.addConflict(source, exception);
+    }
+  }
+
+  private void checkCertificate(String fileName, Certificate certificate) throws IOException {
+    try {
+      session.access.verifySavedCertificate(certificate);
+      report.addCertificate(certificate);
+      for (Receipt receipt : listReceipts(certificate)) {
+        RestoreLineage lineage = lineages.get(receipt.getGroup());
+        if (lineage != null && !Restores.awaitsAcceptance(receipt)) {
+          lineage.checkReceipt(receipt);
+        }
+        earlier.addReceipt(receipt);
+      }
+    } catch (InvalidCertificateException exception) {
+      reportInvalidFile(fileName, exception);
+    } catch (RestoreLineage.ConflictException exception) {
+      report.addConflict(RecoverySource.ofFile(fileName), exception);
+    }
+  }
+
+  void reportInvalidFile(String fileName, InvalidCertificateException exception) {
+    report.addUnreachable(
+        RecoverySource.ofFile(fileName),
+        "it has an %s certificate: %s. Save the receipts that it needs, or leave it out"
+            .formatted(exception.getVerdict(), exception.getMessage()));
+  }
+
+  /** Lists the block of the verdict in {@code certificate}, or the block of each of its votes. */
+  static List<Receipt> listReceipts(Certificate certificate) throws IOException {
+    List<Receipt> receipts = new ArrayList<>();
+    for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
+      receipts.add(Receipt.parseFrom(part.getProof().getReceipts(0)));
+    }
+    return receipts;
+  }
+}

@@ -1,0 +1,278 @@
+package dev.fenceline.admin.restore;
+
+import dev.fenceline.admin.receipt.CertificateSource;
+import dev.fenceline.admin.restore.RecoverySession.Inspection;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.restore.RepairIds;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.DecisionState;
+import dev.fenceline.protocol.wire.GroupPlan;
+import dev.fenceline.protocol.wire.MissingPart;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RecoveryPlan;
+import dev.fenceline.protocol.wire.RecoveryRecord;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Commits the repairs of one group's missing parts, in the order of the original commits. */
+public final class Repairs {
+  private final RecoverySession session;
+  private final Receipt head;
+
+  Repairs(RecoverySession session, Receipt head) {
+    this.session = session;
+    this.head = head;
+  }
+
+  /**
+   * Repairs each part that a plan names as missing, and whose effects that plan or {@code files}
+   * have. Returns the status of every such part.
+   *
+   * @param isSelected selects the groups
+   */
+  public static List<PartStatus> repairParts(
+      RecoveryAccess access, Path clusterRoot, CertificateSource files, IntPredicate isSelected)
+      throws IOException {
+    RecoverySession session = new RecoverySession(access);
+    Map<Integer, Map<DecisionKey, MissingPart>> partsByGroup =
+        readPlannedParts(session, clusterRoot, isSelected);
+    files.visitBranches(
+        (decision, branchId, effects) ->
+            partsByGroup.forEach(
+                (group, parts) ->
+                    parts.computeIfPresent(
+                        decision,
+                        (_, missing) ->
+                            missing.getOutcome().getBranchId().equals(branchId)
+                                ? SuppliedBranch.splitEffects(
+                                        session.getConfig(), decision, branchId, effects)
+                                    .map(supplied -> addEffects(missing, group, supplied))
+                                    .orElse(missing)
+                                : missing)));
+    List<PartStatus> statuses = new ArrayList<>();
+    for (Map.Entry<Integer, Map<DecisionKey, MissingPart>> parts : partsByGroup.entrySet()) {
+      int group = parts.getKey();
+      Inspection inspection = session.inspectGroup(group);
+      if (inspection.isSuspended()) {
+        throw new IOException(Restores.describeSuspension(group));
+      }
+      access.awaitMembership(group);
+      statuses.addAll(
+          new Repairs(session, inspection.receipt())
+              .commitRepairs(
+                  parts.getValue().values().stream()
+                      .filter(
+                          missing ->
+                              Restores.findPart(missing.getOutcome(), group).isPresent()
+                                  || Restores.isBranchIncomplete(
+                                      missing.getDecision(), missing.getOutcome()))
+                      .sorted(
+                          Comparator.comparingLong(
+                              missing -> missing.getOutcome().getCommitTimestamp()))
+                      .toList()));
+    }
+    return statuses;
+  }
+
+  /** A plan that no source has any more was not applied by the current history of its groups. */
+  private static Map<Integer, Map<DecisionKey, MissingPart>> readPlannedParts(
+      RecoverySession session, Path clusterRoot, IntPredicate isSelected) throws IOException {
+    Map<Integer, Map<DecisionKey, MissingPart>> partsByGroup = new TreeMap<>();
+    for (RecoveryRecord recovery : session.getLog().listRecoveries()) {
+      List<Integer> groups =
+          recovery.getRestoresList().stream()
+              .map(AcceptedRestore::getGroup)
+              .filter(group -> isSelected.test(group) && !session.getLog().isExcluded(group))
+              .toList();
+      RecoveryPlan plan =
+          new PlanStore(session, clusterRoot)
+              .readPlan(recovery, groups)
+              .orElse(RecoveryPlan.getDefaultInstance());
+      for (int group : groups) {
+        Map<DecisionKey, MissingPart> parts =
+            partsByGroup.computeIfAbsent(group, _ -> new LinkedHashMap<>());
+        plan.getGroupsList().stream()
+            .filter(planned -> planned.getGroup() == group)
+            .flatMap(planned -> listParts(planned, /* keepsEffects= */ true).stream())
+            .forEach(
+                missing ->
+                    parts.merge(
+                        missing.getDecision(),
+                        missing,
+                        (earlier, later) -> earlier.getPart().isEmpty() ? later : earlier));
+      }
+    }
+    return partsByGroup;
+  }
+
+  private static MissingPart addEffects(MissingPart missing, int group, SuppliedBranch supplied) {
+    MissingPart.Builder complete = missing.toBuilder();
+    complete.getOutcomeBuilder().setBranch(supplied.branch());
+    Restores.findPart(complete.getOutcome(), group)
+        .map(part -> supplied.partsByDigest().get(part.getDigest()))
+        .ifPresent(complete::setPart);
+    return complete.build();
+  }
+
+  /**
+   * Lists the parts that {@code plan} marks, and those that it marks if it cannot complete them.
+   */
+  static List<MissingPart> listParts(GroupPlan plan, boolean keepsEffects) {
+    List<MissingPart> parts = new ArrayList<>();
+    plan.getMissingPartsList()
+        .forEach(
+            missing -> parts.add(keepsEffects ? missing : missing.toBuilder().clearPart().build()));
+    Set<DecisionKey> decisions =
+        parts.stream().map(MissingPart::getDecision).collect(Collectors.toSet());
+    for (Applied partial : plan.getPartialPartsList()) {
+      if (!decisions.contains(partial.getDecision())) {
+        MissingPart.Builder missing = MissingPart.newBuilder().setDecision(partial.getDecision());
+        missing
+            .getOutcomeBuilder()
+            .setKind(OutcomeKind.COMMITTED)
+            .setBranchId(partial.getBranchId())
+            .setCommitTimestamp(partial.getCommitTimestamp())
+            .getBranchBuilder()
+            .addParts(Restores.describePart(plan.getGroup(), partial.getPart()));
+        parts.add(missing.build());
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * Commits those of {@code parts} that have effects. Returns the status of each that is marked as
+   * missing.
+   */
+  List<PartStatus> commitRepairs(List<MissingPart> parts) throws IOException {
+    List<DecisionState> states =
+        readStates(head.getGroup(), parts.stream().map(MissingPart::getDecision).toList());
+    Set<DecisionKey> compensated =
+        findCompensated(
+            IntStream.range(0, parts.size())
+                .filter(
+                    index ->
+                        states.get(index).getIsPartMissing()
+                            && !states.get(index).getHasPart()
+                            && !parts.get(index).getDecision().getIsCompensation()
+                            && states.get(index).getRepairOutcome() != OutcomeKind.COMMITTED)
+                .mapToObj(index -> parts.get(index).getDecision()));
+    List<PartStatus> statuses = new ArrayList<>();
+    for (int index = 0; index < parts.size(); index++) {
+      DecisionState state = states.get(index);
+      // The status of the original covers a lost repair.
+      if (state.getIsPartMissing()
+          && !(RepairIds.isRepair(parts.get(index).getDecision()) && state.hasRepair())) {
+        MissingPart.Builder missing = parts.get(index).toBuilder();
+        statuses.add(
+            commitRepair(
+                (state.hasRepair() ? missing.setRepair(state.getRepair()) : missing.clearRepair())
+                    .build(),
+                state.getRepairOutcome(),
+                compensated.contains(missing.getDecision())));
+      }
+    }
+    return statuses;
+  }
+
+  private PartStatus commitRepair(MissingPart missing, OutcomeKind recorded, boolean isCompensated)
+      throws IOException {
+    OutcomeKind outcome = recorded;
+    if (missing.hasRepair()
+        && !isCompensated
+        && recorded == OutcomeKind.OUTCOME_KIND_UNSPECIFIED
+        && !missing.getPart().isEmpty()) {
+      try {
+        Certificate reply =
+            session.runStep(head, RestoreRequest.newBuilder().setCommitRepair(missing));
+        DecisionOutcome repair =
+            VoteCertificates.parseAnyFormat(reply).result().getVerdict().getOutcome();
+        outcome =
+            repair.getAttemptId().equals(missing.getOutcome().getBranchId())
+                ? OutcomeKind.COMMITTED
+                : OutcomeKind.ABORTED;
+      } catch (IOException exception) {
+        return new PartStatus(
+            head.getGroup(),
+            missing,
+            PartStatus.State.INFEASIBLE,
+            RecoverySession.requireRefusal(exception, FencelineException.Code.INVALID_ARGUMENT));
+      }
+    }
+    return new PartStatus(head.getGroup(), missing, getState(missing, outcome, isCompensated), "");
+  }
+
+  private static PartStatus.State getState(
+      MissingPart missing, OutcomeKind outcome, boolean isCompensated) {
+
+    if (outcome == OutcomeKind.COMMITTED) {
+      return PartStatus.State.REPAIRED;
+    }
+    if (isCompensated) {
+      return PartStatus.State.COMPENSATED;
+    }
+    if (!missing.hasRepair()) {
+      return PartStatus.State.NO_REPAIR;
+    }
+    return outcome == OutcomeKind.ABORTED ? PartStatus.State.ABORTED : PartStatus.State.NO_HISTORY;
+  }
+
+  /**
+   * Returns each compensated one of {@code decisions}, and its compensation. That aborts the
+   * repairs first, but a later restore can lose that abort.
+   */
+  private Set<DecisionKey> findCompensated(Stream<DecisionKey> decisions) throws IOException {
+    Set<DecisionKey> compensated = new HashSet<>();
+    Map<Integer, List<DecisionKey>> decisionsByHome =
+        decisions.collect(
+            Collectors.groupingBy(
+                decision -> session.getConfig().getGroup(decision.getHome()),
+                TreeMap::new,
+                Collectors.toList()));
+    decisionsByHome.keySet().removeIf(session.getLog()::isExcluded);
+    for (Map.Entry<Integer, List<DecisionKey>> home : decisionsByHome.entrySet()) {
+      Iterator<DecisionState> states =
+          readStates(
+                  home.getKey(), home.getValue().stream().map(Restores::getCompensation).toList())
+              .iterator();
+      for (DecisionKey decision : home.getValue()) {
+        if (states.next().getOutcome().getKind() == OutcomeKind.COMMITTED) {
+          compensated.add(decision);
+          compensated.add(Restores.getCompensation(decision));
+        }
+      }
+    }
+    return compensated;
+  }
+
+  private List<DecisionState> readStates(int group, List<DecisionKey> decisions)
+      throws IOException {
+    return session.readStates(
+        group,
+        decisions.stream()
+            .map(decision -> WinnerPart.newBuilder().setDecision(decision).build())
+            .toList());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.fenceline.admin.restore;
+
+import dev.fenceline.admin.restore.RecoverySession.Inspection;
+import dev.fenceline.ledger.GroupAssignments;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.GroupConfigs;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Names the consumers of a suspended group that may have lost blocks, and whose record is not read.
+ */
+final class UnreadConsumers {
+  private UnreadConsumers() {}
+
+  static void reportConsumers(RecoveryAccess access, Inspection suspended, RecoveryReport report)
+      throws IOException {
+    ClusterConfig config = access.getVerifier().getConfig();
+    Map<Boolean, List<Principal>> consumersByIsShard =
+        GroupConfigs.listConsumers(config, suspended.getGroup()).stream()
+            .map(Principal::ofConsumer)
+            .collect(Collectors.partitioningBy(config.listLedgerShards()::contains));
+    consumersByIsShard.getOrDefault(true, List.of()).stream()
+        .skip(1)
+        .forEach(
+            shard ->
+                report.addUnreachable(
+                    RecoverySource.ofShard(shard),
+                    "only the first shard of a group is asked for its record"));
+    consumersByIsShard.getOrDefault(false, List.of()).forEach(report::addApplicationConsumer);
+    reportWithdrawnShards(access, suspended, report);
+  }
+
+  /** Reports each consumer that the cluster file has lost by an edit. */
+  private static void reportWithdrawnShards(
+      RecoveryAccess access, Inspection suspended, RecoveryReport report) throws IOException {
+    ClusterConfig config = access.getVerifier().getConfig();
+    Set<Principal> consumers = new LinkedHashSet<>();
+    suspended.answer().getConsumersList().stream()
+        .map(Principal::ofConsumer)
+        .forEach(consumers::add);
+    if (suspended.getRestore().getKeptSequence() == 0) {
+      // A backup without blocks has no configuration, so the group has adopted the edited file's.
+      access.listConsumersWithKeys().stream()
+          .filter(consumer -> !config.members().containsKey(consumer))
+          .forEach(consumers::add);
+      if (config.listLedgerShards().isEmpty()) {
+        report.addUnreachable(
+            RecoverySource.LEDGER,
+            "the cluster file has no shard, and the backup of group=%d has no block that shows whether it had one. Undo any edit of the file, or add --ignore-unreachable if the group never had a shard"
+                .formatted(suspended.getGroup()));
+      }
+    }
+    for (Principal consumer : consumers) {
+      if (GroupAssignments.mayBeWithdrawnShard(config, suspended.getGroup(), consumer)) {
+        report.addUnreachable(
+            RecoverySource.ofShard(consumer),
+            "it may be a shard that has delivered lost blocks of group=%d, and whose entry, group or port an unsigned edit of the cluster file has removed. Undo the edit. If it was no shard, add --ignore-unreachable, or sign its entry with `fenceline member edit %s`"
+                .formatted(suspended.getGroup(), consumer));
+      }
+    }
+  }
+}

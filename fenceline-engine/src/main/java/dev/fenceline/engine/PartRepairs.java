@@ -1,0 +1,249 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.RepairIds;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AbortRequest;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.DecisionRow;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.MissingPart;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Verdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits or aborts the repair of a missing part. A repair is a decision whose home is this group,
+ * so its outcome makes it happen at most once. See docs/restore-reference.md.
+ */
+final class PartRepairs {
+  /** {@code outcome} is unspecified while the repair can still commit. */
+  record Repair(DecisionKey decision, OutcomeKind outcome) {}
+
+  private final GroupState state;
+
+  PartRepairs(GroupState state) {
+    this.state = state;
+  }
+
+  /**
+   * Returns null unless the whole part of {@code original} is missing and has a repair. If a
+   * restore has kept the repair's outcome and lost its effects, returns the repair of that repair.
+   */
+  static @Nullable Repair findRepair(GroupState state, DecisionKey original) {
+
+    DecisionRow row = getRow(state, original);
+    if (!row.hasRepair() || !isPartMissing(state, original)) {
+      return null;
+    }
+    DecisionKey repair = row.getRepair();
+    DecisionRow repairRow = getRow(state, repair);
+    if (!DecisionIndex.isDecided(repairRow)) {
+      return new Repair(repair, OutcomeKind.OUTCOME_KIND_UNSPECIFIED);
+    }
+    // No attempt has a branch id as its id, so a planner's commit under this name counts as an
+    // abort.
+    if (!repairRow.getOutcome().getAttemptId().equals(row.getMissingBranchId())) {
+      return new Repair(repair, OutcomeKind.ABORTED);
+    }
+    return isPartMissing(state, repair)
+        ? findRepair(state, repair)
+        : new Repair(repair, OutcomeKind.COMMITTED);
+  }
+
+  /**
+   * Refuses a part of {@code compensation} whose caller read the original's effects before a
+   * restore lost them.
+   */
+  static void checkReversible(GroupState state, DecisionKey compensation) throws RefusalException {
+    DecisionKey original = compensation.toBuilder().setIsCompensation(false).build();
+    if (state.rules.followsRecoveryPlans() && isPartMissing(state, original)) {
+      Repair repair = findRepair(state, original);
+      RestoreRequests.checkArgument(
+          repair != null && repair.outcome() == OutcomeKind.COMMITTED,
+          "a restore has lost the effects to reverse in group="
+              + state.group
+              + "; request the compensation again");
+    }
+  }
+
+  private static boolean isPartMissing(GroupState state, DecisionKey decision) {
+    DecisionRow row = getRow(state, decision);
+    return row.getIsPartMissing()
+        && row.getAppliedLocationsCount() == 0
+        && !state.commitOrder.isQueued(DecisionIndex.createDecisionId(decision));
+  }
+
+  private static DecisionRow getRow(GroupState state, DecisionKey decision) {
+    return state.decisions.getRow(DecisionIndex.createDecisionId(decision));
+  }
+
+  /** Stores the repair id of a part that is about to be marked. An earlier mark keeps its own. */
+  void recordRepair(MissingPart missing) throws RefusalException {
+    state.authorizer.checkDecision(missing.getDecision());
+    if (missing.hasRepair()) {
+      state.authorizer.checkHomeGroup(state.authorizer.checkDecision(missing.getRepair()));
+      // No chain of repairs has a cycle.
+      RestoreRequests.checkArgument(
+          missing
+              .getRepair()
+              .getName()
+              .equals(RepairIds.createRepairName(missing.getDecision(), state.group)),
+          "the repair's name does not derive from the decision");
+    }
+    RestoreRequests.checkTimestamp(missing.getOutcome().getCommitTimestamp());
+    state.clock.observeTimestamp(missing.getOutcome().getCommitTimestamp());
+    RowKey decisionId = DecisionIndex.createDecisionId(missing.getDecision());
+    DecisionRow row = state.decisions.getRow(decisionId);
+    if (missing.hasRepair()
+        && !row.getIsPartMissing()
+        && !state.retention.isPruned(missing.getDecision().getDate())) {
+      state.decisions.putRow(
+          decisionId,
+          row.toBuilder()
+              .setRepair(missing.getRepair())
+              .setMissingBranchId(
+                  RepairIds.isRepair(missing.getDecision())
+                      ? missing.getOutcome().getAttemptId()
+                      : missing.getOutcome().getBranchId())
+              .build()
+              .toByteArray());
+    }
+  }
+
+  /** Returns the repair's outcome. An infeasible repair is refused, and records nothing. */
+  Verdict.Builder commitRepair(MissingPart missing) throws RefusalException {
+
+    Repair repair = getRepair(missing.getDecision());
+    if (repair.outcome() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
+      RestoreRequests.checkArgument(
+          state.retention.acceptsDate(repair.decision().getDate()),
+          "its date has left the retention");
+      ByteString branchId = getRow(state, missing.getDecision()).getMissingBranchId();
+      Candidate branch = missing.getOutcome().getBranch();
+      RestoreRequests.checkArgument(
+          branch.getPartsList().contains(Restores.describePart(state.group, missing.getPart()))
+              && Digests.computeBranchId(missing.getDecision(), branch).equals(branchId),
+          "the part is not from the branch that has committed");
+      commitPart(repair.decision(), branchId, resolveWithoutCommands(missing.getPart()));
+    }
+    return createVerdict(repair.decision());
+  }
+
+  private ResolvedPart resolveWithoutCommands(ByteString part) throws RefusalException {
+    state.budget.addCost((long) Limits.MAX_EFFECTS_PER_BRANCH * BlockBudget.EFFECT_COST);
+    try {
+      List<Effect> effects =
+          PartCodec.decodePart(part.toByteArray()).stream()
+              .filter(effect -> !(effect instanceof Effect.ExternalCommand))
+              .toList();
+      RestoreRequests.checkArgument(!effects.isEmpty(), "the part has only commands");
+      return state.resources.resolveTrustedPart(
+          PartCodec.encodeSubset(effects, Limits.MAX_EFFECTS_PER_BRANCH));
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
+  }
+
+  private void commitPart(DecisionKey repair, ByteString originalBranchId, ResolvedPart part)
+      throws RefusalException {
+    RowKey repairId = DecisionIndex.createDecisionId(repair);
+    CandidateVote vote =
+        state.admission.assessPart(
+            part, repairId, CommitImport.NO_COORDINATOR, CommitImport.OLDEST_AGE);
+    RestoreRequests.checkArgument(
+        vote.getStatus() != CandidateStatus.BLOCKED, "a reservation without a verdict blocks it");
+    if (vote.getStatus() != CandidateStatus.RESERVED) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          vote.getFailure().getReason()
+              + " on resource "
+              + Names.quote(
+                  part.effects.get(vote.getFailure().getEffectIndex()).resource.getName()));
+    }
+    Candidate branch =
+        Candidate.newBuilder()
+            .addParts(Restores.describePart(state.group, part.toByteString()))
+            .build();
+    DecisionOutcome outcome =
+        startOutcome(OutcomeKind.COMMITTED)
+            .setAttemptId(originalBranchId)
+            .setBranch(branch)
+            .setBranchId(Digests.computeBranchId(repair, branch))
+            .setCommitTimestamp(state.clock.issueCommitTimestamp())
+            .build();
+    state.decisions.recordOutcome(repairId, outcome.toByteArray());
+    Commit commit =
+        new Commit(
+            repair.toByteString(),
+            repairId,
+            CommitImport.NO_COORDINATOR,
+            outcome.getBranchId(),
+            outcome.getCommitTimestamp(),
+            part);
+    commit.isHome = true;
+    commit.admittedTimestamp = commit.timestamp;
+    commit.hasLeaseOrigins = true;
+    part.effects.forEach(effect -> effect.leaseOrigin = commit.timestamp);
+    state.commitOrder.addCommit(commit);
+  }
+
+  /** Ends the repair of the decision in {@code request} before that decision is compensated. */
+  ByteString abortRepair(Principal sender, AbortRequest request) throws RefusalException {
+    state.authorizer.checkDecision(request.getDecision());
+    state.authorizer.checkGrant(sender, request.getDecision().getHome());
+    Repair repair = getRepair(request.getDecision());
+    ByteString abortId = RepairIds.computeAbortId(request.getDecision(), request.getNonce());
+    if (repair.outcome() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
+      state.decisions.recordOutcome(
+          DecisionIndex.createDecisionId(repair.decision()),
+          startOutcome(OutcomeKind.ABORTED).build().toByteArray());
+    }
+    if (repair.outcome() == OutcomeKind.ABORTED
+        && getRow(state, repair.decision()).getOutcome().getKind() == OutcomeKind.COMMITTED) {
+      // A planner has used the repair's name. Its commit is no repair, so the reply has no outcome.
+      return Results.encodeVerdict(
+          Verdict.newBuilder().setDecision(repair.decision()).setAttemptId(abortId));
+    }
+    return Results.encodeVerdict(createVerdict(repair.decision()).setAttemptId(abortId));
+  }
+
+  private Repair getRepair(DecisionKey original) throws RefusalException {
+    state.authorizer.checkDecision(original);
+    Repair repair = findRepair(state, original);
+    if (repair == null) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the decision has no missing part with a repair in group=" + state.group);
+    }
+    if (state.reservations.findBoundAttempt(repair.decision()) != null) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE, "a planner's attempt with the repair's name has no verdict yet");
+    }
+    return repair;
+  }
+
+  private DecisionOutcome.Builder startOutcome(OutcomeKind kind) {
+    return DecisionOutcome.newBuilder()
+        .setKind(kind)
+        .setEpoch(state.epoch)
+        .setSequence(state.sequence);
+  }
+
+  private Verdict.Builder createVerdict(DecisionKey repair) {
+    return Verdict.newBuilder().setDecision(repair).setOutcome(getRow(state, repair).getOutcome());
+  }
+}
