@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds a proven block at or after those that its {@link HeadKind} selects. */
 final class HeadQuery implements HeadTracker.Listener {
-  private static final long POLL_INTERVAL_MS = 500;
+  // Most reservations settle within milliseconds, so the interval starts short and then doubles.
+  private static final long MIN_POLL_INTERVAL_MS = 50;
+  private static final long MAX_POLL_INTERVAL_MS = 500;
 
   private final StreamContext context;
   private final int group;
@@ -68,7 +70,8 @@ final class HeadQuery implements HeadTracker.Listener {
     }
     if (!isDone()) {
       heads.pollHeads();
-      context.schedule(POLL_INTERVAL_MS, this::pollUntilDone);
+      long intervalMs = Math.max(MIN_POLL_INTERVAL_MS, context.getTimeMs() - startMs);
+ context.schedule(Math.min(intervalMs, MAX_POLL_INTERVAL_MS), this::pollUntilDone);
     }
   }
 
