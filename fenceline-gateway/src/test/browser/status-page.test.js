@@ -363,7 +363,8 @@ test("polls 200 groups, of which one runs", async (context) => {
   page.setDefaultTimeout(120_000);
   await page.goto(`${status.gateway_url}/status`);
   await submitToken(page, readFileSync(status.gateway_token_file, "utf8").trim());
-  await page.getByRole("button", { name: "Group 150: healthy" }).click();
+  // Its replicas are ready, but no ledger shard runs.
+  await page.getByRole("button", { name: "Group 150: delivery stalled" }).click();
   assert.equal(await page.getByRole("button", { name: "no quorum" }).count(), 199);
   assert.equal(await page.locator("#group-table td").first().innerText(), "150");
   await page.getByText("least healthy or slowest of 200 groups").waitFor();

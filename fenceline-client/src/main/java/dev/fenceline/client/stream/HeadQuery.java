@@ -71,7 +71,7 @@ final class HeadQuery implements HeadTracker.Listener {
     if (!isDone()) {
       heads.pollHeads();
       long intervalMs = Math.max(MIN_POLL_INTERVAL_MS, context.getTimeMs() - startMs);
- context.schedule(Math.min(intervalMs, MAX_POLL_INTERVAL_MS), this::pollUntilDone);
+      context.schedule(Math.min(intervalMs, MAX_POLL_INTERVAL_MS), this::pollUntilDone);
     }
   }
 
