@@ -13,11 +13,13 @@ from run_record import RunRecord
 
 CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P1 single_outcome": decision_checks.check_single_outcome,
+    "P1 replays": retention_checks.check_replays,
     "P1 atomicity": decision_checks.check_atomicity,
     "P1 choice": decision_checks.check_choice,
     "P1 reversing_effects": compensation_checks.check_reversing_effects,
     "P1 lease_origins": compensation_checks.check_lease_origins,
     "P2 retention": retention_checks.check_retention,
+    "P2 retained_outcomes": retention_checks.check_retained_outcomes,
     "P2 pruning": retention_checks.check_pruning,
     "P2 restore_report": restore_checks.check_restore_report,
     "P2 reinstated_effects": restore_checks.check_reinstated_effects,
@@ -79,6 +81,7 @@ def count_coverage(record: RunRecord) -> Json:
             Counter(call["response"]["status"] for call in record.select_calls("compensate"))
         ),
         "implicit_date_calls": sum("has_implicit_date" in call for call in load_calls),
+        "answers_past_retention": len(retention_checks.list_late_answers(record)),
         "pruned_pages": len(retention_checks.list_pruned_pages(record)),
         "decisions_with_missing_effects": len(record.loss.missing_keys),
         "certificates": sum(map(len, record.answers.values())),

@@ -9,7 +9,7 @@ from fault_injector import FaultInjector, run_concurrently
 from final_state import PROGRESS_TIMEOUT_SECONDS, FinalStateCollector, list_resources
 from local_cluster import LEDGER_NAME, wait_until
 from recording_client import get_time_us
-from reference_model import find_group
+from reference_model import IMPLICIT_DATE, find_group
 from run_record import should_retry
 from workload import Step, Workload
 
@@ -72,6 +72,9 @@ class PruningScenario:
             gateway.call_decision("compensate", call["decision"] | {"date": date})
         elif response.get("certificate"):
             decision = call["decision"] | {"date": response["decision"]["date"]}
+            if response["retained_until"] > time.time() + 86400 and generator.random() < 0.5:
+                decision["date"] = IMPLICIT_DATE
+                gateway.call_decision("compensate", decision)
             gateway.call_decision(generator.choice(["lookup", "explain", "abort"]), decision)
             branches = call.get("branches") or self.workload.draw_branches(generator, decision)
             gateway.call_decision("commit", decision, branches=branches)

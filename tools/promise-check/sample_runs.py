@@ -150,6 +150,14 @@ class PrunedRun(SampleRun):
         self.refused_commit = self.credit | refusal
         self.pruned_stream = refusal | {"kind": "pruned_stream"}
         self.calls += [self.pruned_page, self.refused_commit, self.pruned_stream]
+        self.debit["response"]["retained_until"] = 9 * 86400
+        by_name = self.debit["decision"] | {"date": IMPLICIT_DATE}
+        self.late_calls = {
+            kind: self.debit
+            | build_call(kind, time_us, dict(self.debit["response"]), decision=by_name)
+            for kind in ("lookup", "abort", "commit")
+        }
+        self.calls += self.late_calls.values()
 
 
 class RestoredRun(SampleRun):

@@ -105,6 +105,15 @@ FOLLOW_UP_ALTERATIONS: Alterations[FollowUpRun] = [
 PRUNED_ALTERATIONS: Alterations[PrunedRun] = [
     ("P2 retention", lambda run: run.refused_commit.update(start_us=80, end_us=85)),
     ("P2 retention", lambda run: run.pruned_page.update(start_us=80, end_us=85)),
+    (
+        "P2 retained_outcomes",
+        lambda run: run.late_calls["lookup"].update(response={"covered_dates": {}}),
+    ),
+    (
+        "P1 replays",
+        lambda run: [c["response"].update(is_replay=False) for c in run.late_calls.values()],
+    ),
+    ("P2 pruning", lambda run: run.calls.remove(run.late_calls["abort"])),
     ("P2 pruning", lambda run: run.calls.remove(run.pruned_page)),
     ("P2 pruning", lambda run: run.calls.remove(run.refused_commit)),
     ("P2 pruning", lambda run: run.pruned_stream.update(status=200)),

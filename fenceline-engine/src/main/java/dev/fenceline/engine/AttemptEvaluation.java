@@ -6,6 +6,7 @@ import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.Certificate;
@@ -180,11 +181,21 @@ final class AttemptEvaluation {
 
   private EncodedVerdict commitCandidate(int index, @Nullable ResolvedPart part) {
     long timestamp = state.clock.issueCommitTimestamp();
+    long lastLeaseEnd = part == null ? 0 : part.findLastLeaseEnd();
+
     for (PartReference reference : attempt.listPartsIfRemote(index)) {
       if (reference.getGroup() != state.group) {
-        state.retention.recordCommit(reference.getGroup(), attempt.getDate());
+        state.retention.recordCommit(reference.getGroup(), attempt.getRetentionDate());
+        CandidateVote vote = findCandidateVote(reference.getGroup(), index);
+        lastLeaseEnd =
+            Math.max(
+                lastLeaseEnd,
+                vote.hasLastLeaseEnd()
+                    ? vote.getLastLeaseEnd()
+                    : RetentionPolicy.UNKNOWN_LEASE_END);
       }
     }
+    state.decisions.retainCommit(decisionId, lastLeaseEnd);
     if (part != null) {
       Commit commit = Commit.createWinner(attempt, decisionId, index, timestamp, part);
       commit.isHome = true;
@@ -199,6 +210,7 @@ final class AttemptEvaluation {
             .putNumber(DecisionOutcome.CANDIDATE_INDEX_FIELD_NUMBER, index)
             .putBytes(DecisionOutcome.BRANCH_FIELD_NUMBER, attempt.getSerializedCandidate(index))
             .putNumber(DecisionOutcome.COMMIT_TIMESTAMP_FIELD_NUMBER, timestamp));
+
     return new EncodedVerdict(true, writer.takeMessage());
   }
 

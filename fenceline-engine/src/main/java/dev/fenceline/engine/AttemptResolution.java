@@ -64,8 +64,9 @@ final class AttemptResolution {
         && (sender.role() != Principal.Role.REPLICA
             || row.getOutcome().getAttemptId().equals(attempt.id())
             || Restores.findReconstructedWinner(row.getOutcome(), attempt) >= 0)) {
-      return verdict.setOutcome(row.getOutcome());
+      return state.decisions.addOutcome(verdict, decisionId, row.getOutcome());
     }
+
     Release release = state.decisions.findRelease(attempt, row);
     if (release == null) {
       release = findPermanentRelease();
@@ -78,7 +79,7 @@ final class AttemptResolution {
       return verdict;
     }
     if (isDecided) {
-      return verdict.setOutcome(row.getOutcome());
+      return state.decisions.addOutcome(verdict, decisionId, row.getOutcome());
     }
     state.decisions.recordRelease(attempt, decisionId, release.toByteArray());
     return verdict.setRelease(release);
@@ -108,7 +109,7 @@ final class AttemptResolution {
         fence.getExpiryMs() <= state.getMaximumExpiryMs()
             ? state.retention.getDateFloor()
             : state.retention.getPermanentDateFloor();
-    if (decision.getDate() < dateFloor) {
+    if (attempt.getRetentionDate() < dateFloor) {
       return OUT_OF_RETENTION;
     }
     if (fence.getExpiryMs() <= state.clock.getNowMs()) {
@@ -134,7 +135,7 @@ final class AttemptResolution {
 
   /** Returns a release if the attempt's date or expiry is not accepted yet. */
   private @Nullable Release findPrematureRelease() {
-    if (!state.retention.acceptsDate(decision.getDate())) {
+    if (!state.retention.acceptsDate(decision.getDate(), attempt.getRetentionDate())) {
       return OUT_OF_RETENTION;
     }
     try {

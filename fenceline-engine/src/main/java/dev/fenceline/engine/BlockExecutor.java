@@ -210,7 +210,7 @@ final class BlockExecutor {
         decisionIds.add(request.decisionId);
       }
     }
-    state.decisions.prefetchDecisions(decisionIds);
+    state.decisions.datedRows.prefetchDecisions(decisionIds);
     state.resources.prepareParts(firstParts);
   }
 
@@ -307,6 +307,7 @@ final class BlockExecutor {
       case REPORT_WATERMARK -> recordWatermark(request.getReportWatermark().getWatermark());
       case ADVANCE_CLOCK -> recordTimeReport(sender, request.getAdvanceClock());
       case MEMBERSHIP_CHANGE -> state.applyMembershipChange(request.getMembershipChange());
+      case MIGRATE_DECISIONS -> migrateDecisions(sender);
       case RESUME_PRUNING -> resumePruning(sender, request.getResumePruning());
       default ->
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known kind");
@@ -386,6 +387,14 @@ final class BlockExecutor {
     if (state.rules.followsMeasuredTime()) {
       state.retention.recordTimeReport(
           sender.index(), request.getReportedTimeMs(), request.getUnmeasuredDurationMs());
+    }
+  }
+
+  private void migrateDecisions(Principal sender) throws RefusalException {
+    Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "migrate decisions");
+    state.budget.checkRoom(sender);
+    if (state.rules.retainsCommitsByLeaseEnd()) {
+      state.budget.addCost(state.decisions.migration.executeStep(state.commitOrder));
     }
   }
 

@@ -43,8 +43,16 @@ final class CandidateVoter {
           part == null
               ? CandidateVote.getDefaultInstance()
               : assessPart(attempt, part, decisionId, age);
-      vote.addCandidates(candidate);
       boolean isReserved = candidate.getStatus() == CandidateStatus.RESERVED;
+      if (state.rules.retainsCommitsByLeaseEnd()
+          && !attempt.isCompensation()
+          && (part == null ? attempt.homeGroup() == state.group : isReserved)) {
+        candidate =
+            candidate.toBuilder()
+                .setLastLeaseEnd(part == null ? 0 : part.findLastLeaseEnd())
+                .build();
+      }
+      vote.addCandidates(candidate);
       reservedParts.add(isReserved ? part : null);
       if (isReserved && firstReserved == null) {
         firstReserved = part;

@@ -283,6 +283,12 @@ final class CommitOrder {
     return commit.versions;
   }
 
+  /** Returns false only if no queued commit has a result yet. */
+  boolean mayHavePartlyAppliedCommit() {
+    return !backlog.listBacklogs().isEmpty()
+        || queuedCommits.values().stream().anyMatch(commit -> !commit.appliedLocations.isEmpty());
+  }
+
   private void trackCommit(Commit commit) {
     commit.isTracked = true;
     queuedCommits.put(commit.decisionId, commit);

@@ -1,25 +1,30 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
+import dev.fenceline.protocol.wire.EngineRow;
+import dev.fenceline.protocol.wire.NamedDecisionRow;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,34 +37,39 @@ final class DecisionIndex {
           .build()
           .toByteArray();
 
-  /** No serialized decision key starts with a zero byte. */
-  private static final ByteString DECLINE_KEY_PREFIX = ByteString.copyFrom(new byte[1]);
-
   /** A part can be applied in one block for each of its resources, and each block can be large. */
   private static final int MAX_BLOCKS_PER_READ = 2;
 
-  final DecisionNameIndex names;
+  final DatedDecisionRows datedRows;
+  final AppliedCopies copies;
+  final DecisionMigration migration;
 
+  private final NamedDecisionRows namedRows;
   private final WriteBuffer rows;
-  private final DecisionFilter filter;
-  private final DecisionDates dates;
   private final Retention retention;
+  private final ExecutionRules rules;
   private final MessageWriter writer = new MessageWriter();
 
   DecisionIndex(
       ClusterConfig config,
+      ExecutionRules rules,
       StateReader reader,
       WriteBuffer rows,
+      Outbox outbox,
       Retention retention,
-      long firstIndexedDate) {
+      EngineRow state) {
     this.rows = rows;
-    this.filter = new DecisionFilter(reader);
-    this.dates = new DecisionDates(reader, retention);
-    this.names = new DecisionNameIndex(config, rows, dates, firstIndexedDate);
     this.retention = retention;
+    this.rules = rules;
+    datedRows = new DatedDecisionRows(config, reader, rows, retention, state.getFirstIndexedDate());
+    namedRows = new NamedDecisionRows(rows, retention, state.getDecisionSweep());
+    copies = new AppliedCopies(rows, outbox, retention);
+    migration =
+        new DecisionMigration(
+            rows, datedRows, namedRows, copies, retention, state.getDecisionMigration());
   }
 
-  /** Returns the key of a valid decision's row, which also identifies the decision in memory. */
+  /** Returns the key of a valid decision's dated row, which also identifies it in memory. */
   static RowKey createDecisionId(DecisionKey decision) {
     return createDecisionId(decision.getDate(), decision.toByteString());
   }
@@ -68,7 +78,7 @@ final class DecisionIndex {
     return createDecisionId(attempt.getDate(), attempt.getSerializedDecision());
   }
 
-  private static RowKey createDecisionId(long date, ByteString serializedDecision) {
+  static RowKey createDecisionId(long date, ByteString serializedDecision) {
     byte[] key = KeySpace.DECISION.startKey(date, serializedDecision.size()).array();
     serializedDecision.copyTo(key, key.length - serializedDecision.size());
     return new RowKey(key);
@@ -80,36 +90,88 @@ final class DecisionIndex {
         DecisionKey.parser(), Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
   }
 
+  static DecisionRow parseRow(ByteString row) {
+    return row.isEmpty()
+        ? DecisionRow.getDefaultInstance()
+        : KeySpace.parseRow(DecisionRow.parser(), row.toByteArray());
+  }
+
   static boolean isDecided(DecisionRow row) {
     return row.getOutcome().getKind() != OutcomeKind.OUTCOME_KIND_UNSPECIFIED;
   }
 
+  /**
+   * Returns whether a row of the home or of a participant shows that the decision has committed.
+   */
+  static boolean isCommitted(DecisionRow row) {
+    return row.getOutcome().getKind() == OutcomeKind.COMMITTED
+        || row.getAppliedLocationsCount() > 0
+        || row.getIsPartMissing();
+  }
+
   /** Returns the default instance if the decision has no row or is pruned. */
   DecisionRow getRow(RowKey decisionId) {
-    byte[] value =
-        isPruned(decisionId) || !filter.mayContain(decisionId) ? null : rows.getRow(decisionId);
-    return value == null
-        ? DecisionRow.getDefaultInstance()
-        : KeySpace.parseRow(DecisionRow.parser(), value);
+    return parseRow(getSerializedRow(decisionId));
+  }
+
+  /** Returns whether the group has deleted whatever it had recorded of the decision. */
+  boolean isPruned(DecisionKey decision) {
+    return retention.isPruned(decision.getDate())
+        && findNamedRow(createDecisionId(decision)) == null;
+  }
+
+  /** Returns the lease end for which a commit and its compensation are retained. */
+  OptionalLong findLastLeaseEnd(RowKey decisionId) {
+    NamedDecisionRow row = rules.retainsCommitsByLeaseEnd() ? readNamedRow(decisionId) : null;
+    return row != null && row.hasLastLeaseEnd()
+        ? OptionalLong.of(row.getLastLeaseEnd())
+        : OptionalLong.empty();
+  }
+
+  /** Adds a recorded outcome to {@code verdict}, and how long it is retained. */
+  Verdict.Builder addOutcome(Verdict.Builder verdict, RowKey decisionId, DecisionOutcome outcome) {
+    findLastLeaseEnd(decisionId).ifPresent(verdict::setLastLeaseEnd);
+    return verdict.setOutcome(outcome);
+  }
+
+  /** Returns the date with which a decision and its compensation leave the retention. */
+  long findRetentionDate(RowKey decisionId) {
+    return retention.policy.computeRetentionDate(
+        DecisionIds.getDate(decisionId), findLastLeaseEnd(decisionId).orElse(0));
   }
 
   /**
-   * Returns the date that an implicit date stands for: the nearest retained one up to it on which
-   * the home and name have an outcome, or else the nearest later one. Without an outcome, or if it
-   * is past retention, it is the date itself. A compensation has the date of its original.
+   * Returns the date that an implicit date stands for: the nearest one up to it on which the home
+   * and name have a retained outcome, or else the nearest later one. Without such an outcome, it is
+   * the date itself. A compensation has the date of its original.
    */
-  long resolveImplicitDate(DecisionKey decision, ExecutionRules rules) {
+  long resolveImplicitDate(DecisionKey decision, RowKey decisionId, ExecutionRules searchRules) {
     long date = decision.getDate();
-    DecisionKey.Builder original = decision.toBuilder().setIsCompensation(false);
+    long dateFloor = retention.getDateFloor();
+    LongArrayList candidates;
+    if (rules.retainsCommitsByLeaseEnd()) {
+      candidates =
+          datedRows.listCandidateDates(
+              decision, Math.min(dateFloor, migration.getNextDate()), rules);
+      namedRows.addCandidateDates(decisionId, candidates);
+      candidates.sort(null);
+    } else if (date < dateFloor) {
+      return date;
+    } else {
+      candidates = datedRows.listCandidateDates(decision, dateFloor, searchRules);
+    }
+
     LongPredicate hasOutcome =
-        other -> isDecided(getRow(createDecisionId(original.setDate(other).build())));
-    if (date < retention.getDateFloor() || hasOutcome.test(date)) {
+        other -> {
+          RowKey id =
+              createDecisionId(
+                  decision.toBuilder().setIsCompensation(false).setDate(other).build());
+          return isDecided(getRow(id))
+              && (other >= dateFloor || other == date || findRetentionDate(id) >= dateFloor);
+        };
+    if (candidates.isEmpty() || hasOutcome.test(date)) {
       return date;
     }
-    LongArrayList candidates =
-        rules.indexesDecisionNames()
-            ? names.listCandidateDates(decision, retention.getDateFloor())
-            : dates.listNearDates(date);
     for (int index = candidates.size() - 1; index >= 0; index--) {
       if (candidates.getLong(index) < date && hasOutcome.test(candidates.getLong(index))) {
         return candidates.getLong(index);
@@ -123,18 +185,17 @@ final class DecisionIndex {
     return date;
   }
 
-  /** Reads the memory that {@link #getRow} needs for new decisions. */
-  void prefetchDecisions(List<RowKey> decisionIds) {
-    filter.prefetchDecisions(decisionIds);
-  }
-
   /** Returns the recorded release of an attempt, given the row of its undecided decision. */
   @Nullable Release findRelease(ParsedAttempt attempt, DecisionRow row) {
-    byte[] value = row.hasOutcome() ? rows.getRow(createReleaseKey(attempt)) : null;
+    // An attempt can name a later retention date than the row has, and so outlive it.
+    byte[] value =
+        row.hasOutcome() || attempt.getRetentionDate() > attempt.getDate()
+            ? rows.getRow(createReleaseKey(attempt))
+            : null;
     return value == null ? null : KeySpace.parseRow(Release.parser(), value);
   }
 
-  /** Requires an undecided decision that is not pruned. */
+  /** Requires an undecided decision, and an attempt whose retention date is not pruned. */
   void recordRelease(ParsedAttempt attempt, RowKey decisionId, byte[] release) {
     writeRow(decisionId, UNDECIDED_ROW);
     rows.putRow(createReleaseKey(attempt), release);
@@ -142,28 +203,62 @@ final class DecisionIndex {
 
   /** Records that this participant never votes on {@code attempt}, whatever its expiry. */
   void recordDecline(ParsedAttempt attempt) {
-    writeRow(createDeclineKey(attempt), UNDECIDED_ROW);
+    if (!rules.retainsCommitsByLeaseEnd()) {
+      datedRows.putRow(DatedDecisionRows.createDeclineKey(attempt), UNDECIDED_ROW);
+      return;
+    }
+    RowKey decisionId = createDecisionId(attempt);
+    if (!getRow(decisionId).hasOutcome()) {
+      appendFields(decisionId, UNDECIDED_ROW);
+    }
+    rows.putRow(
+        createReleaseKey(attempt),
+        Results.createRelease(ReleaseReason.CANCELLED, "").toByteArray());
   }
 
-  boolean isDeclined(ParsedAttempt attempt) {
-    return getRow(createDeclineKey(attempt)).hasOutcome();
+  boolean isDeclined(ParsedAttempt attempt, RowKey decisionId) {
+    return !datedRows.getRow(DatedDecisionRows.createDeclineKey(attempt)).isEmpty()
+        || (rules.retainsCommitsByLeaseEnd() && findRelease(attempt, getRow(decisionId)) != null);
   }
 
-  /** The row is among the decisions, so that their filter answers most lookups. */
-  private static RowKey createDeclineKey(ParsedAttempt attempt) {
-    return createDecisionId(attempt.getDate(), DECLINE_KEY_PREFIX.concat(attempt.id()));
+  /**
+   * Keeps a commit and its compensation until {@code lastLeaseEnd} is past retention. It must
+   * precede the commit's outcome and results. Only the first call counts, since it fixes the keys
+   * of the copies.
+   */
+  void retainCommit(RowKey decisionId, long lastLeaseEnd) {
+    if (rules.retainsCommitsByLeaseEnd() && !DecisionIds.isCompensation(decisionId)) {
+      NamedDecisionRow row = readNamedRow(decisionId);
+      if (!row.hasLastLeaseEnd()) {
+        namedRows.putRow(decisionId, row.toBuilder().setLastLeaseEnd(lastLeaseEnd).build());
+      }
+    }
+  }
+
+  void retainCommit(RowKey decisionId, Verdict verdict) {
+    if (verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
+      retainCommit(
+          decisionId,
+          verdict.hasLastLeaseEnd()
+              ? verdict.getLastLeaseEnd()
+              : RetentionPolicy.UNKNOWN_LEASE_END);
+    }
   }
 
   void recordOutcome(RowKey decisionId, byte[] outcome) {
     writeRow(decisionId, writer.putBytes(DecisionRow.OUTCOME_FIELD_NUMBER, outcome).takeMessage());
-    names.addOutcome(decisionId);
+    indexOutcome(decisionId);
   }
 
   /** Replaces a decision's row, which may have a new outcome. */
-  void putRow(RowKey decisionId, byte[] row) {
-    writeRow(decisionId, row);
-    if (isDecided(KeySpace.parseRow(DecisionRow.parser(), row))) {
-      names.addOutcome(decisionId);
+  void putRow(RowKey decisionId, byte[] serializedRow) {
+    DecisionRow row = KeySpace.parseRow(DecisionRow.parser(), serializedRow);
+    if (isCommitted(row)) {
+      retainCommit(decisionId, RetentionPolicy.UNKNOWN_LEASE_END);
+    }
+    writeRow(decisionId, serializedRow);
+    if (isDecided(row)) {
+      indexOutcome(decisionId);
     }
   }
 
@@ -172,70 +267,135 @@ final class DecisionIndex {
    * a result after the first {@link #MAX_BLOCKS_PER_READ}, it keeps what the first result lacks.
    */
   void copyAppliedIfNeeded(Commit commit, byte[] result) {
-    long date = KeySpace.getNumber(commit.decisionId.getBytes());
-    if (!commit.hasLeaseOrigins) {
+    long retentionDate = DecisionIds.getDate(commit.decisionId);
+    long retentionStart = retentionDate;
+    if (rules.retainsCommitsByLeaseEnd()) {
+      NamedDecisionRow row = namedRows.findRow(commit.decisionId);
+      if (row == null || !row.hasLastLeaseEnd()) {
+        // The commit is imported, or was queued under earlier rules.
+        retainCommit(commit.decisionId, RetentionPolicy.UNKNOWN_LEASE_END);
+        row = readNamedRow(commit.decisionId);
+        namedRows.putRow(commit.decisionId, row);
+      }
+      retentionDate = namedRows.computeRetentionDate(row);
+      retentionStart =
+          retention.policy.computeRetentionStart(
+              row.getDate(), row.getLastLeaseEnd(), commit.timestamp);
+    } else if (!commit.hasLeaseOrigins) {
       return;
     }
-    if (commit.appliedLocations.size() >= MAX_BLOCKS_PER_READ && !retention.isPruned(date)) {
-      rows.putRow(
-          createCopyKey(date, commit.lastLocation),
+    if (commit.appliedLocations.size() >= MAX_BLOCKS_PER_READ
+        && !retention.isPruned(retentionDate)) {
+      copies.putCopy(
+          retentionDate,
+          commit.lastLocation,
           commit.putVersions(writer).takeAsField(Result.APPLIED_FIELD_NUMBER));
-    } else if (retention.isFutureDate(date)) {
-      rows.putRow(createCopyKey(date, commit.lastLocation), result);
+    } else if (retention.isFutureDate(retentionStart)) {
+      copies.putCopy(retentionDate, commit.lastLocation, result);
     }
-  }
-
-  @Nullable Applied findAppliedCopy(long date, long location) {
-    byte[] result = rows.getRow(createCopyKey(date, location));
-    return result == null ? null : KeySpace.parseRow(Result.parser(), result).getApplied();
   }
 
   void recordApplied(Commit commit) {
-    if (isPruned(commit.decisionId)) {
+    NamedDecisionRow row = findNamedRow(commit.decisionId);
+    if (row == null && retention.isPruned(DecisionIds.getDate(commit.decisionId))) {
       return;
     }
     LongArrayList locations = commit.appliedLocations;
-    byte[] suffix =
+
+    byte[] fields =
         writer
             .putNumbers(
                 DecisionRow.APPLIED_LOCATIONS_FIELD_NUMBER, locations.elements(), locations.size())
             .takeMessage();
-    byte[] prefix = commit.isHome ? rows.getRow(commit.decisionId) : null;
-    if (prefix == null) {
-      writeRow(commit.decisionId, suffix);
+    if (commit.isHome || (row != null && getRow(commit.decisionId).hasOutcome())) {
+      appendFields(commit.decisionId, fields);
     } else {
-      // Concatenating two protobuf encodings merges their fields.
-      rows.putRow(
-          commit.decisionId,
-          ByteBuffer.allocate(prefix.length + suffix.length).put(prefix).put(suffix).array());
+      writeRow(commit.decisionId, fields);
     }
+    migration.onCommitApplied(commit, fields);
   }
 
   void captureChanges(Checkpoint checkpoint) {
+    if (rules.retainsCommitsByLeaseEnd()) {
+
+      namedRows.sweepRows();
+    }
     rows.captureChanges(checkpoint);
+  }
+
+  /** Returns an engine row with the fields that the constructor reads. */
+  EngineRow.Builder captureState() {
+    EngineRow.Builder state =
+        EngineRow.newBuilder().setFirstIndexedDate(datedRows.names.captureFirstIndexedDate());
+    return rules.retainsCommitsByLeaseEnd()
+        ? state
+            .setDecisionSweep(namedRows.captureState())
+            .setDecisionMigration(migration.captureState())
+        : state;
+  }
+
+  /** Returns the time in Unix seconds from which no date and no block may be pruned yet. */
+  long getPruningLimit() {
+    return rules.retainsCommitsByLeaseEnd() ? migration.getNextDate() : Long.MAX_VALUE;
   }
 
   void onCheckpointStored(long sequence) {
     rows.onCheckpointStored(sequence);
   }
 
-  private boolean isPruned(RowKey decisionId) {
-    return retention.isPruned(KeySpace.getNumber(decisionId.getBytes()));
+  private @Nullable NamedDecisionRow findNamedRow(RowKey decisionId) {
+    return rules.retainsCommitsByLeaseEnd() ? namedRows.findRow(decisionId) : null;
+  }
+
+  /** Returns the stored row, or else a new one with the content of any dated rows. */
+  private NamedDecisionRow readNamedRow(RowKey decisionId) {
+    NamedDecisionRow row = namedRows.findRow(decisionId);
+    return row == null ? migration.convertRows(decisionId) : row;
+  }
+
+  private ByteString getSerializedRow(RowKey decisionId) {
+    NamedDecisionRow row = findNamedRow(decisionId);
+    if (row == null) {
+      return datedRows.getRow(decisionId);
+    }
+    return DecisionIds.isCompensation(decisionId) ? row.getCompensation() : row.getDecision();
+  }
+
+  /** Concatenating two protobuf encodings merges their fields. */
+  private void appendFields(RowKey decisionId, byte[] fields) {
+    ByteString prefix = getSerializedRow(decisionId);
+    byte[] value = new byte[prefix.size() + fields.length];
+    prefix.copyTo(value, 0);
+    System.arraycopy(fields, 0, value, prefix.size(), fields.length);
+    writeRow(decisionId, value);
   }
 
   private void writeRow(RowKey decisionId, byte[] value) {
-    filter.addDecision(decisionId);
-    dates.addDate(KeySpace.getNumber(decisionId.getBytes()));
-    rows.putRow(decisionId, value);
+    if (!rules.retainsCommitsByLeaseEnd()) {
+      datedRows.putRow(decisionId, value);
+      return;
+    }
+    NamedDecisionRow.Builder row = readNamedRow(decisionId).toBuilder();
+    ByteString bytes = UnsafeByteOperations.unsafeWrap(value);
+    namedRows.putRow(
+        decisionId,
+        (DecisionIds.isCompensation(decisionId)
+                ? row.setCompensation(bytes)
+                : row.setDecision(bytes))
+            .build());
   }
 
-  private static RowKey createCopyKey(long date, long location) {
-    return new RowKey(KeySpace.APPLIED_COPY.startKey(date, Long.BYTES).putLong(location).array());
+  private void indexOutcome(RowKey decisionId) {
+    if (!rules.retainsCommitsByLeaseEnd()) {
+      datedRows.names.addOutcome(decisionId);
+    }
   }
 
   private static RowKey createReleaseKey(ParsedAttempt attempt) {
-    long date = attempt.getDate();
     return new RowKey(
-        KeySpace.RELEASE.startKey(date, Digests.SIZE).put(attempt.id().toByteArray()).array());
+        KeySpace.RELEASE
+            .startKey(attempt.getRetentionDate(), Digests.SIZE)
+            .put(attempt.id().toByteArray())
+            .array());
   }
 }

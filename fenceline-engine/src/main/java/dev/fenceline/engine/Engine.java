@@ -277,6 +277,18 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public boolean isDecisionMigrationDue() {
+    return state.rules.retainsCommitsByLeaseEnd()
+        && !state.decisions.migration.isComplete()
+        && !state.restores.isSuspended();
+  }
+
+  @Override
+  public boolean isDecisionMigrationStored() {
+    return missingResults.isDecisionMigrationStored();
+  }
+
+  @Override
   public List<Integer> listAwaitedWatermarks() {
     return state.retention.listAwaitedWatermarks();
   }

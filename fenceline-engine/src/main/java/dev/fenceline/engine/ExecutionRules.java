@@ -208,6 +208,18 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
+  boolean retainsCommitsByLeaseEnd() {
+    return version.isAtLeast(V4);
+  }
+
+  boolean releasesStaleImplicitDates() {
+    return version.isAtLeast(V4);
+  }
+
+  boolean recordsAbortNonce() {
+    return version.isAtLeast(V4);
+  }
+
   boolean confirmsFirstBlockTime() {
     return version.isAtLeast(V2);
   }

@@ -113,13 +113,10 @@ final class GroupState {
             cache,
             new OccupancyCache(config.getSetting(Setting.ENGINE_CACHE_BYTES) / 16));
     redoLog = new ResourceRedoLog(config, rules, resources, cache, row.getFlushedAtMs());
+    outbox = new Outbox(reader, lastReceipt.getSequence());
     decisions =
         new DecisionIndex(
-            config,
-            reader,
-            new WriteBuffer(reader, hashSeed),
-            retention,
-            row.getFirstIndexedDate());
+            config, rules, reader, new WriteBuffer(reader, hashSeed), outbox, retention, row);
     quotas = new Quotas(config, rules);
     reservations = new Reservations(group, quotas);
     claims = new Claims(config, rules, authorizer, clock, quotas);
@@ -133,7 +130,6 @@ final class GroupState {
             rules,
             row.getBacklogDuplicateByteCount());
     commitOrder = new CommitOrder(resources, decisions, quotas, claims, redoLog, backlog);
-    outbox = new Outbox(reader, lastReceipt.getSequence());
     recentRecords = new ExpiringRecords(reader, clock.getNowMs());
     redoLog.replayRows(reader, outbox, retention.getPrunedSequence());
     reservations.restoreReservations(
@@ -169,8 +165,10 @@ final class GroupState {
     if (groupConfig == null && block.config() != null) {
       rules.adoptConfig(block.config());
     }
-    if (rules.indexesDecisionNames()) {
-      decisions.names.startIndex();
+    if (rules.retainsCommitsByLeaseEnd()) {
+      decisions.migration.startBlock(block.sequence(), commitOrder);
+    } else if (rules.indexesDecisionNames()) {
+      decisions.datedRows.names.startIndex();
     }
     restores.startBlock(block.restartEpoch(), lastReceipt, clock.getTimestamp(), rules);
     if (rules.boundsRestoredTimestamps()) {
@@ -305,7 +303,6 @@ final class GroupState {
     restores.captureChanges(checkpoint);
     recoveryPlans.rows.captureChanges(checkpoint);
 
-    decisions.captureChanges(checkpoint);
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);
     if (rules.hasBacklog()) {
@@ -314,18 +311,23 @@ final class GroupState {
     commitOrder.captureChanges(checkpoint);
     recentRecords.captureChanges(checkpoint, clock.getNowMs());
     outbox.captureChanges(checkpoint);
+    Checkpoint prunedRanges = new Checkpoint(sequence);
     if (redoLog.captureChanges(checkpoint, clock.getNowMs())) {
       // Only now does the redo log need no block.
-      retention.pruneRows(checkpoint, rules, clock.getTimestamp());
+      retention.pruneRows(prunedRanges, rules, clock.getTimestamp(), decisions.getPruningLimit());
     }
+    // The sweep of decisions needs the new pruned date, and the range deletions must follow its
+    // rows.
+    decisions.captureChanges(checkpoint);
+    checkpoint.addChange(prunedRanges::writeTo);
     EngineRow row =
-        EngineRow.newBuilder()
+        decisions
+            .captureState()
             .setFormatVersion(rules.getFormatVersion())
             .setLastReceipt(lastReceipt)
             .setFlushedAtMs(redoLog.getFlushedAtMs())
             .setClock(clock.captureState())
             .setRetention(retention.captureState(rules))
-            .setFirstIndexedDate(decisions.names.captureFirstIndexedDate())
             .setBacklogDuplicateByteCount(backlog.getDuplicateByteCount())
             .build();
     checkpoint.addChange(writer -> writer.put(KeySpace.ENGINE.createKey(0), row.toByteArray()));

@@ -45,17 +45,18 @@ final class HomeRequests {
     state.authorizer.checkAttemptSender(sender, attempt);
     EncodedVerdict verdict = findVerdict(attempt, decisionId);
     if (verdict != null) {
-      return encodeVerdict(attempt, verdict);
+      return encodeVerdict(attempt, decisionId, verdict);
     }
     ReservedAttempt bound = state.reservations.findBoundAttempt(attempt.attempt().getDecision());
     if (bound != null && bound.attempt().id().equals(attempt.id())) {
       return bound.vote();
     }
-    state.retention.checkDate(attempt.getDate());
+    state.retention.checkDate(attempt.getDate(), attempt.getRetentionDate());
     GroupFence fence = attempt.getHomeFence();
     if (isExpired(fence)) {
-      return encodeVerdict(attempt, EncodedVerdict.fromRelease(Results.EXPIRED));
+      return encodeVerdict(attempt, decisionId, EncodedVerdict.fromRelease(Results.EXPIRED));
     }
+
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
       verdict = EncodedVerdict.fromRelease(Results.createStaleEpochRelease(fence, state.epoch));
@@ -67,9 +68,14 @@ final class HomeRequests {
       try {
         state.checkExpiryCap(fence);
         state.authorizer.checkTimestampProof();
-        checkCompensatedDecision(attempt);
+        checkCompensatedDecision(attempt, decisionId);
         Release redirection =
-            attempt.isDateImplicit() ? findRedirection(attempt.attempt().getDecision()) : null;
+            attempt.isDateImplicit()
+                ? findImplicitDateRelease(
+                    attempt.attempt().getDecision(),
+                    decisionId,
+                    attempt.attempt().getIsClockChecked())
+                : null;
         if (redirection == null && attempt.isParallel()) {
           return parallelAttempts.castVote(attempt, decisionId, request.getAgeProof(), parts);
         }
@@ -83,10 +89,11 @@ final class HomeRequests {
     }
     if (verdict.isOutcome) {
       recordOutcome(decisionId, verdict);
+
     } else {
       state.decisions.recordRelease(attempt, decisionId, verdict.message);
     }
-    return encodeVerdict(attempt, verdict);
+    return encodeVerdict(attempt, decisionId, verdict);
   }
 
   ByteString resolveAttempt(Principal sender, ParsedAttempt attempt, List<Certificate> votes)
@@ -115,8 +122,14 @@ final class HomeRequests {
       if (state.reservations.findBoundAttempt(decision) != null) {
         return Results.encodeVerdict(verdict.setRelease(Results.RIVAL_ATTEMPT));
       }
-      state.retention.checkDate(decision.getDate());
-      Release redirection = request.getIsDateImplicit() ? findRedirection(decision) : null;
+      Release redirection =
+          request.getIsDateImplicit()
+              ? findImplicitDateRelease(decision, decisionId, request.getIsClockChecked())
+              : null;
+      if (redirection == null || !state.rules.retainsCommitsByLeaseEnd()) {
+        state.retention.checkDate(
+            decision.getDate(), state.decisions.findRetentionDate(decisionId));
+      }
       if (redirection != null) {
         return Results.encodeVerdict(verdict.setRelease(redirection));
       }
@@ -125,10 +138,11 @@ final class HomeRequests {
               .setKind(OutcomeKind.ABORTED)
               .setEpoch(state.epoch)
               .setSequence(state.sequence)
+              .setAbortNonce(state.rules.recordsAbortNonce() ? request.getNonce() : 0)
               .build();
       recordOutcome(decisionId, EncodedVerdict.fromOutcome(outcome));
     }
-    return Results.encodeVerdict(verdict.setOutcome(outcome));
+    return Results.encodeVerdict(state.decisions.addOutcome(verdict, decisionId, outcome));
   }
 
   /** Returns the decision's recorded outcome, or else the attempt's recorded release. */
@@ -141,32 +155,50 @@ final class HomeRequests {
     return release == null ? null : EncodedVerdict.fromRelease(release);
   }
 
-  /** Returns a release if the implicit date of {@code decision} stands for another date. */
-  private @Nullable Release findRedirection(DecisionKey decision) {
+  /**
+   * Returns a release if the implicit date of {@code decision} stands for another date, or is
+   * stale.
+   */
+  private @Nullable Release findImplicitDateRelease(
+      DecisionKey decision, RowKey decisionId, boolean isClockChecked) {
     if (!state.rules.redirectsImplicitDates()) {
       return null;
     }
-    long date = state.decisions.resolveImplicitDate(decision, state.rules);
-    return date == decision.getDate()
-        ? null
-        : Release.newBuilder()
-            .setReason(ReleaseReason.DECIDED_ON_OTHER_DATE)
-            .setDecidedDate(date)
-            .build();
+    long date = state.decisions.resolveImplicitDate(decision, decisionId, state.rules);
+    if (date != decision.getDate()) {
+      return Release.newBuilder()
+          .setReason(ReleaseReason.DECIDED_ON_OTHER_DATE)
+          .setDecidedDate(date)
+          .build();
+    }
+    long minimumDate = state.retention.getMinimumImplicitDate();
+    return date < minimumDate && !isClockChecked && state.rules.releasesStaleImplicitDates()
+        ? Release.newBuilder()
+            .setReason(ReleaseReason.STALE_IMPLICIT_DATE)
+            .setMinimumDate(minimumDate)
+            .build()
+        : null;
   }
 
-  private ByteString encodeVerdict(ParsedAttempt attempt, EncodedVerdict verdict) {
-    return UnsafeByteOperations.unsafeWrap(
-        writer
-            .putBytes(Verdict.DECISION_FIELD_NUMBER, attempt.getSerializedDecision())
-            .putBytes(Verdict.ATTEMPT_ID_FIELD_NUMBER, attempt.id())
-            .putBytes(
-                verdict.isOutcome ? Verdict.OUTCOME_FIELD_NUMBER : Verdict.RELEASE_FIELD_NUMBER,
-                verdict.message)
-            .takeAsField(Result.VERDICT_FIELD_NUMBER));
+  private ByteString encodeVerdict(
+      ParsedAttempt attempt, RowKey decisionId, EncodedVerdict verdict) {
+    writer
+        .putBytes(Verdict.DECISION_FIELD_NUMBER, attempt.getSerializedDecision())
+        .putBytes(Verdict.ATTEMPT_ID_FIELD_NUMBER, attempt.id())
+        .putBytes(
+            verdict.isOutcome ? Verdict.OUTCOME_FIELD_NUMBER : Verdict.RELEASE_FIELD_NUMBER,
+            verdict.message);
+    if (verdict.isOutcome) {
+      state
+          .decisions
+          .findLastLeaseEnd(decisionId)
+          .ifPresent(end -> writer.putOptionalNumber(Verdict.LAST_LEASE_END_FIELD_NUMBER, end));
+    }
+    return UnsafeByteOperations.unsafeWrap(writer.takeAsField(Result.VERDICT_FIELD_NUMBER));
   }
 
-  private void checkCompensatedDecision(ParsedAttempt attempt) throws RefusalException {
+  private void checkCompensatedDecision(ParsedAttempt attempt, RowKey decisionId)
+      throws RefusalException {
     if (attempt.isCompensation()) {
       DecisionKey original =
           attempt.attempt().getDecision().toBuilder().setIsCompensation(false).build();
@@ -177,6 +209,13 @@ final class HomeRequests {
       if (row.getOutcome().getKind() != OutcomeKind.COMMITTED) {
         throw new RefusalException(
             ErrorCode.INVALID_ARGUMENT, "the decision to compensate has not committed");
+      }
+      if (attempt.getRetentionDate() > state.decisions.findRetentionDate(decisionId)) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT,
+            "retention_date="
+                + attempt.getRetentionDate()
+                + " exceeds that of the decision to compensate");
       }
     }
   }

@@ -22,10 +22,15 @@ final class MessageWriter {
   /** Omits the default value 0. Field numbers are below 16. */
   MessageWriter putNumber(int field, long value) {
     if (value != 0) {
-      putTag(field, WireFormat.WIRETYPE_VARINT, 0);
-      putVarint(value);
+      putOptionalNumber(field, value);
     }
     return this;
+  }
+
+  /** Writes an {@code optional} field, which is present even if it is 0. */
+  void putOptionalNumber(int field, long value) {
+    putTag(field, WireFormat.WIRETYPE_VARINT, 0);
+    putVarint(value);
   }
 
   /** Writes a bytes field or a serialized message. */

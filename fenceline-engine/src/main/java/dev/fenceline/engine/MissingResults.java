@@ -36,6 +36,10 @@ final class MissingResults {
         : query.hasAppliedEffects() && lacksAppliedEffects(query.getAppliedEffects(), boundary);
   }
 
+  boolean isDecisionMigrationStored() {
+    return GroupState.loadEngineRow(reader).getDecisionMigration().getIsComplete();
+  }
+
   private boolean lacksHistory(HistoryQuery query, long boundary) {
     Resource resource;
     try {

@@ -63,7 +63,8 @@ final class ParallelAttempts {
     // The date must outlast each participant's reservation, however late the verdict is.
     attempt
         .listVotingFences()
-        .forEach(fence -> state.retention.recordCommit(fence.getGroup(), attempt.getDate()));
+        .forEach(
+            fence -> state.retention.recordCommit(fence.getGroup(), attempt.getRetentionDate()));
     Verdict verdict = countOwnVote(bound, vote);
     return verdict == null ? bound.vote() : Results.encodeVerdict(verdict.toBuilder());
   }
@@ -214,6 +215,7 @@ final class ParallelAttempts {
 
   private void applyVerdict(ReservedAttempt reserved, Verdict verdict) {
     if (verdict.hasOutcome()) {
+      settlements.retainWinner(reserved.decisionId(), verdict);
       settlements.applyOutcome(reserved.decisionId(), verdict.getOutcome());
     } else {
       settlements.releaseAttempt(reserved.decisionId(), verdict);
@@ -224,9 +226,10 @@ final class ParallelAttempts {
     RowKey decisionId = bound.decisionId();
     if (verdict.hasOutcome()) {
       DecisionOutcome outcome = verdict.getOutcome();
+      state.decisions.retainCommit(decisionId, verdict);
       state.decisions.recordOutcome(decisionId, outcome.toByteArray());
       state.committedDecisionCount += outcome.getKind() == OutcomeKind.COMMITTED ? 1 : 0;
-    } else if (!state.retention.isPruned(bound.attempt().getDate())) {
+    } else if (!state.retention.isPruned(bound.attempt().getRetentionDate())) {
       state.decisions.recordRelease(
           bound.attempt(), decisionId, verdict.getRelease().toByteArray());
     }

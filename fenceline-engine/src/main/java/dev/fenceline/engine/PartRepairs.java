@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -110,7 +111,7 @@ final class PartRepairs {
     DecisionRow row = state.decisions.getRow(decisionId);
     if (missing.hasRepair()
         && !row.getIsPartMissing()
-        && !state.retention.isPruned(missing.getDecision().getDate())) {
+        && !state.decisions.isPruned(missing.getDecision())) {
       state.decisions.putRow(
           decisionId,
           row.toBuilder()
@@ -130,7 +131,7 @@ final class PartRepairs {
     Repair repair = getRepair(missing.getDecision());
     if (repair.outcome() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
       RestoreRequests.checkArgument(
-          state.retention.acceptsDate(repair.decision().getDate()),
+          state.retention.acceptsDate(repair.decision().getDate(), repair.decision().getDate()),
           "its date has left the retention");
       ByteString branchId = getRow(state, missing.getDecision()).getMissingBranchId();
       Candidate branch = missing.getOutcome().getBranch();
@@ -185,7 +186,7 @@ final class PartRepairs {
             .setBranchId(Digests.computeBranchId(repair, branch))
             .setCommitTimestamp(state.clock.issueCommitTimestamp())
             .build();
-    state.decisions.recordOutcome(repairId, outcome.toByteArray());
+    recordOutcome(repairId, outcome);
     Commit commit =
         new Commit(
             repair.toByteString(),
@@ -208,9 +209,9 @@ final class PartRepairs {
     Repair repair = getRepair(request.getDecision());
     ByteString abortId = RepairIds.computeAbortId(request.getDecision(), request.getNonce());
     if (repair.outcome() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
-      state.decisions.recordOutcome(
+      recordOutcome(
           DecisionIndex.createDecisionId(repair.decision()),
-          startOutcome(OutcomeKind.ABORTED).build().toByteArray());
+          startOutcome(OutcomeKind.ABORTED).build());
     }
     if (repair.outcome() == OutcomeKind.ABORTED
         && getRow(state, repair.decision()).getOutcome().getKind() == OutcomeKind.COMMITTED) {
@@ -219,6 +220,12 @@ final class PartRepairs {
           Verdict.newBuilder().setDecision(repair.decision()).setAttemptId(abortId));
     }
     return Results.encodeVerdict(createVerdict(repair.decision()).setAttemptId(abortId));
+  }
+
+  /** A compensation of the original needs the outcome for as long as the original is retained. */
+  private void recordOutcome(RowKey repairId, DecisionOutcome outcome) {
+    state.decisions.retainCommit(repairId, RetentionPolicy.UNKNOWN_LEASE_END);
+    state.decisions.recordOutcome(repairId, outcome.toByteArray());
   }
 
   private Repair getRepair(DecisionKey original) throws RefusalException {

@@ -49,7 +49,7 @@ final class ParticipantRequests {
       return Results.encodeDeclinedVote(decision, attempt.id(), Results.EXPIRED);
     }
     // A vote is remembered until the expiry. What cannot be remembered is refused, without a vote.
-    state.retention.checkDate(decision.getDate());
+    state.retention.checkDate(decision.getDate(), attempt.getRetentionDate());
     state.checkExpiryCap(fence);
     if (state.recentRecords.getRecordCount(sender.index())
         >= MAX_REMEMBERED_VOTES_PER_COORDINATOR) {
@@ -96,7 +96,7 @@ final class ParticipantRequests {
         reserved != null
             ? reserved.vote()
             : state.recentRecords.getValue(new RowKey(attempt.id().toByteArray()));
-    return vote == null && attempt.isParallel() && state.decisions.isDeclined(attempt)
+    return vote == null && attempt.isParallel() && state.decisions.isDeclined(attempt, decisionId)
         ? Results.encodeDeclinedVote(
             attempt.attempt().getDecision(),
             attempt.id(),
@@ -112,8 +112,7 @@ final class ParticipantRequests {
     long settledBeforeDate = state.retention.getPermanentDateFloor();
     for (ReservedAttempt reserved : state.reservations.listAttempts()) {
       if (reserved.attempt().homeGroup() == homeGroup) {
-        settledBeforeDate =
-            Math.min(settledBeforeDate, reserved.attempt().attempt().getDecision().getDate());
+        settledBeforeDate = Math.min(settledBeforeDate, reserved.attempt().getRetentionDate());
       }
     }
     return Result.newBuilder()

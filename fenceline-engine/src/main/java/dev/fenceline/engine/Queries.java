@@ -30,7 +30,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Validates and answers queries. */
 final class Queries {
@@ -280,11 +279,25 @@ final class Queries {
     OutcomeAnswer.Builder answer = OutcomeAnswer.newBuilder();
     DecisionKey decision = requested;
     if (isDateImplicit) {
-      answer.setDate(state.decisions.resolveImplicitDate(requested, rules));
+      answer.setDate(
+          state.decisions.resolveImplicitDate(
+              requested, DecisionIndex.createDecisionId(requested), rules));
       decision = requested.toBuilder().setDate(answer.getDate()).build();
     }
     DecisionRow row = readDecision(decision);
-    return (DecisionIndex.isDecided(row) ? answer.setOutcome(row.getOutcome()) : answer).build();
+    if (DecisionIndex.isDecided(row)) {
+      long retentionDate = findRetentionDate(decision);
+      answer
+          .setOutcome(row.getOutcome())
+          .setRetentionDate(retentionDate > decision.getDate() ? retentionDate : 0);
+    } else if (isDateImplicit && rules.retainsCommitsByLeaseEnd()) {
+      answer.setFirstCoveredDate(Math.min(state.retention.getDateFloor(), requested.getDate()));
+    }
+    return answer.build();
+  }
+
+  private long findRetentionDate(DecisionKey decision) {
+    return state.decisions.findRetentionDate(DecisionIndex.createDecisionId(decision));
   }
 
   /** Merges the decision's results into one, since each of them repeats the whole part. */
@@ -306,7 +319,10 @@ final class Queries {
     }
     Applied merged = null;
     for (long location : row.getAppliedLocationsList()) {
-      Applied applied = findApplied(decision.getDate(), location);
+      state.budget.addCost(BlockBudget.EFFECT_COST);
+      Applied applied =
+          state.decisions.copies.findApplied(
+              decision.getDate(), findRetentionDate(decision), location, state.budget::addCost);
       if (applied == null) {
         throw createPrunedRefusal(decision);
       }
@@ -344,18 +360,6 @@ final class Queries {
         .build();
   }
 
-  /** Prefers a copy to the result's whole block. Returns null if the result is pruned. */
-  private @Nullable Applied findApplied(long date, long location) {
-    state.budget.addCost(BlockBudget.EFFECT_COST);
-    Applied copy = state.decisions.findAppliedCopy(date, location);
-    if (copy != null || Outbox.getSequence(location) <= state.retention.getPrunedSequence()) {
-      return copy;
-    }
-    Outbox.LocatedResult result = state.outbox.readApplied(location);
-    state.budget.addCost(result.blockByteCount());
-    return result.applied();
-  }
-
   private static Applied mergeApplied(Applied first, Applied second) {
     Applied.Builder merged = first.toBuilder().clearVersions().clearReleasedLeaseEnds();
     Iterator<Long> firstEnds = first.getReleasedLeaseEndsList().iterator();
@@ -373,7 +377,7 @@ final class Queries {
   }
 
   private DecisionRow readDecision(DecisionKey decision) throws RefusalException {
-    if (state.retention.isPruned(decision.getDate())) {
+    if (state.decisions.isPruned(decision)) {
       throw createPrunedRefusal(decision);
     }
     return state.decisions.getRow(DecisionIndex.createDecisionId(decision));

@@ -30,6 +30,17 @@ final class ResolvedPart {
     return count;
   }
 
+  /** Returns the highest end of a lease that the part acquires, or 0. */
+  long findLastLeaseEnd() {
+    long lastLeaseEnd = 0;
+    for (ResolvedEffect effect : effects) {
+      if (effect.isAcquire()) {
+        lastLeaseEnd = Math.max(lastLeaseEnd, effect.second);
+      }
+    }
+    return lastLeaseEnd;
+  }
+
   List<ResolvedEffect> listLeaseEffects() {
     return effects.stream().filter(ResolvedEffect::isLeaseEffect).toList();
   }

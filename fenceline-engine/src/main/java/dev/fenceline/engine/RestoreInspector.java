@@ -113,7 +113,7 @@ final class RestoreInspector {
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
     DecisionRow row = state.decisions.getRow(decisionId);
     DecisionState.Builder description =
-        DecisionState.newBuilder().setIsPruned(state.retention.isPruned(decision.getDate()));
+        DecisionState.newBuilder().setIsPruned(state.decisions.isPruned(decision));
     if (DecisionIndex.isDecided(row)) {
       description.setOutcome(row.getOutcome());
     }
@@ -134,7 +134,7 @@ final class RestoreInspector {
 
   private boolean needsNoMark(WinnerPart part) {
     DecisionKey decision = part.getDecision();
-    return state.retention.isPruned(decision.getDate())
+    return state.decisions.isPruned(decision)
         || state.decisions.getRow(DecisionIndex.createDecisionId(decision)).getIsPartMissing();
   }
 

@@ -292,7 +292,7 @@ final class RestoreRequests {
           part.getGroup() >= 0 && part.getGroup() < state.config.groupCount(),
           "the outcome names the unknown group=" + part.getGroup());
     }
-    if (state.retention.isPruned(decision.getDate())) {
+    if (state.decisions.isPruned(decision)) {
       // The group refuses this date, so the decision cannot get another outcome.
       return null;
     }

@@ -5,6 +5,7 @@ import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -38,8 +39,12 @@ final class Retention {
   /** At the default retention, an interval has 9,450 blocks: a few minutes under load. */
   private static final long RETENTION_SECONDS_PER_INDEXED_BLOCK = 64;
 
+  /** A caller's clock may be behind the retention time by the retention divided by this. */
+  private static final int MAX_CALLER_LAG_DIVISOR = 64;
+
+  final RetentionPolicy policy;
+
   private final long retentionSeconds;
-  private final long granularitySeconds;
   private final long forwardJumpMs;
   private final TreeMap<Integer, Long> acknowledgedSequences = new TreeMap<>();
   private final TreeMap<Integer, UnsettledDates> unsettledDates = new TreeMap<>();
@@ -75,8 +80,8 @@ final class Retention {
   private long contradictedTimeMs;
 
   Retention(ClusterConfig config, List<Integer> consumers, RetentionState state) {
-    retentionSeconds = config.getSetting(Setting.RETENTION_SECONDS);
-    granularitySeconds = config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
+    policy = RetentionPolicy.fromConfig(config);
+    retentionSeconds = policy.retentionSeconds();
     forwardJumpMs = config.getSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS) * 1000;
     timeMs = state.getTimeMs();
     confirmedTime = new ConfirmedTime(state.getConfirmedTime());
@@ -208,12 +213,18 @@ final class Retention {
     return unconfirmedStartMs == 0 ? getDateFloor() : 0;
   }
 
-  boolean acceptsDate(long date) {
-    return date >= getDateFloor() && date <= getDateCeiling();
+  /** Returns the lowest current date of a caller whose clock is close enough to the group's. */
+  long getMinimumImplicitDate() {
+    return policy.computeDate(
+        (getRetentionTimeMs() - retentionSeconds * 1000 / MAX_CALLER_LAG_DIVISOR) / 1000);
   }
 
-  void checkDate(long date) throws RefusalException {
-    if (!acceptsDate(date)) {
+  boolean acceptsDate(long date, long retentionDate) {
+    return retentionDate >= getDateFloor() && date <= getDateCeiling();
+  }
+
+  void checkDate(long date, long retentionDate) throws RefusalException {
+    if (!acceptsDate(date, retentionDate)) {
       throw new RefusalException(
           ErrorCode.DATE_OUT_OF_RETENTION,
           "date="
@@ -231,7 +242,7 @@ final class Retention {
    */
   void checkReleaseDate(long date) throws RefusalException {
     if (date > getDateCeiling() + MIN_FUTURE_SECONDS) {
-      checkDate(date);
+      checkDate(date, date);
     }
   }
 
@@ -244,6 +255,10 @@ final class Retention {
 
   boolean isPruned(long date) {
     return date < prunedBeforeDate;
+  }
+
+  long getPrunedBeforeDate() {
+    return prunedBeforeDate;
   }
 
   long getPrunedSequence() {
@@ -313,11 +328,14 @@ final class Retention {
         .toList();
   }
 
-  /** Adds the deletions that are due. They must follow the checkpoint's other changes. */
-  void pruneRows(Checkpoint checkpoint, ExecutionRules rules, long timestamp) {
+  /**
+   * Adds the deletions that are due. They must follow the checkpoint's other changes. Dates and
+   * blocks from {@code limitSeconds} on are kept.
+   */
+  void pruneRows(Checkpoint checkpoint, ExecutionRules rules, long timestamp, long limitSeconds) {
     if (pausedAtSequence == 0 && !acknowledgedSequences.isEmpty()) {
-      pruneDecisions(checkpoint, rules);
-      pruneBlocks(checkpoint);
+      pruneDecisions(checkpoint, rules, limitSeconds);
+      pruneBlocks(checkpoint, limitSeconds);
       addMark(checkpoint.getSequence(), rules.recordsTimestampInMarks() ? timestamp : 0);
     }
   }
@@ -343,8 +361,8 @@ final class Retention {
         .build();
   }
 
-  private void pruneDecisions(Checkpoint checkpoint, ExecutionRules rules) {
-    long toDate = findAcknowledgedDateFloor();
+  private void pruneDecisions(Checkpoint checkpoint, ExecutionRules rules, long limitSeconds) {
+    long toDate = Math.min(findAcknowledgedDateFloor(), limitSeconds);
     for (UnsettledDates dates : unsettledDates.values()) {
       toDate = Math.min(toDate, dates.getFirstDate());
     }
@@ -360,11 +378,12 @@ final class Retention {
     }
   }
 
-  private void pruneBlocks(Checkpoint checkpoint) {
+  private void pruneBlocks(Checkpoint checkpoint, long limitSeconds) {
     long acknowledgedSequence = Collections.min(acknowledgedSequences.values());
     long fromSequence = prunedSequence + 1;
     while (!marks.isEmpty()
         && marks.getFirst().getSequence() <= acknowledgedSequence
+        && marks.getFirst().getTimeMs() / 1000 < limitSeconds
         && marks.getFirst().getTimeMs() <= getRetentionTimeMs() - retentionSeconds * 1000) {
       prunedTimestamp = marks.getFirst().getTimestamp();
       prunedSequence = marks.removeFirst().getSequence();
@@ -419,9 +438,7 @@ final class Retention {
   }
 
   private long computeDateFloor(long atTimeMs) {
-    return Math.max(0, atTimeMs / 1000 - retentionSeconds)
-        / granularitySeconds
-        * granularitySeconds;
+    return policy.computeDate(Math.max(0, atTimeMs / 1000 - retentionSeconds));
   }
 
   private long getDateCeiling() {

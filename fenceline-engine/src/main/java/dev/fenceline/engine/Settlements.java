@@ -74,6 +74,7 @@ final class Settlements {
               ? ExpiringRecords.getSenderOwner(sender)
               : ExpiringRecords.NO_OWNER;
       if (verdict.hasOutcome()) {
+        retainWinner(decisionId, verdict);
         settleDecision(decisionId, identifyAttempt(decisionId, verdict.getOutcome()), owner);
       } else {
         checkReleaseAllowed(decisionId, verdict);
@@ -138,7 +139,7 @@ final class Settlements {
   }
 
   void markMissingPart(DecisionKey decision) {
-    if (!state.retention.isPruned(decision.getDate())) {
+    if (!state.decisions.isPruned(decision)) {
       RowKey decisionId = DecisionIndex.createDecisionId(decision);
       state.decisions.putRow(
           decisionId,
@@ -175,6 +176,15 @@ final class Settlements {
   /** Reinstated results pass a reservation that the lost blocks had released. */
   private boolean isOvertaken(ResolvedPart part) {
     return state.rules.tracksOvertakenParts() && Feasibility.findFailure(part) != null;
+  }
+
+  /**
+   * Gives the part that {@code verdict} is about to commit, if any, the retention of its branch.
+   */
+  void retainWinner(RowKey decisionId, Verdict verdict) {
+    if (commitsReservedPart(decisionId, verdict.getOutcome())) {
+      state.decisions.retainCommit(decisionId, verdict);
+    }
   }
 
   boolean commitsReservedPart(RowKey decisionId, DecisionOutcome outcome) {
@@ -225,6 +235,7 @@ final class Settlements {
     if (part != null && isSuperseded(winner, index, outcome.getCommitTimestamp())) {
       markMissingPart(winner.attempt().attempt().getDecision());
     } else if (part != null) {
+
       Commit commit =
           Commit.createWinner(
               winner.attempt(), winner.decisionId(), index, outcome.getCommitTimestamp(), part);

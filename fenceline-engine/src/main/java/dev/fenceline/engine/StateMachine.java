@@ -197,6 +197,12 @@ public interface StateMachine {
    */
   long findDueTimeReportMs(int replicaIndex, long steadyTimeMs);
 
+  /** Returns whether a {@code MigrateDecisionsRequest} would make progress. */
+  boolean isDecisionMigrationDue();
+
+  /** Returns whether such a request reads no result in any later state, also after a rollback. */
+  boolean isDecisionMigrationStored();
+
   /** Returns the participant groups whose watermark must advance before pruning can. */
   List<Integer> listAwaitedWatermarks();
 

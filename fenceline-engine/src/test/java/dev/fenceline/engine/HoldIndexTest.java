@@ -23,7 +23,10 @@ class HoldIndexTest {
   @CsvSource({"1, 3890207774", "6, 990594511"})
   void votesAsAScanOfAllHoldsDoes(long seed, long expectedChecksum) {
     CRC32 checksum = new CRC32();
-    new HoldWorkload(seed).runAttempts(1000).forEach(vote -> checksum.update(vote.toByteArray()));
+    new HoldWorkload(seed)
+        .runAttempts(1000)
+        .forEach(
+            vote -> checksum.update(vote.toBuilder().clearLastLeaseEnd().build().toByteArray()));
     assertThat(checksum.getValue()).isEqualTo(expectedChecksum);
   }
 

@@ -53,7 +53,7 @@ class MissingResultsTest {
     for (int consumer = 0; consumer < 2; consumer++) {
       group.submitRequest(Principal.ofConsumer(consumer), acknowledgement.build());
     }
-    assertThat(group.store.countRows(KeySpace.DECISION)).isZero();
+    assertThat(group.store.countRows(KeySpace.NAMED_DECISION)).isZero();
 
     assertThat(lacksResults(query, 3)).isFalse();
     group.store.put(engineKey, unprunedEngineRow);

@@ -53,7 +53,7 @@ class ResolveAuthorizationTest {
       }
     }
     assertThat(home.store.countRows(KeySpace.RELEASE)).isZero();
-    assertThat(home.store.countRows(KeySpace.DECISION)).isZero();
+    assertThat(home.store.countRows(KeySpace.NAMED_DECISION)).isZero();
   }
 
   @Test

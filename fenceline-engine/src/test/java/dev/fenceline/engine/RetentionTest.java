@@ -12,7 +12,6 @@ import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Attempt;
-import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.HistoryAnswer;
@@ -22,8 +21,6 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResumePruningRequest;
-import dev.fenceline.protocol.wire.WatermarkReport;
-import dev.fenceline.protocol.wire.WatermarkRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -58,10 +55,10 @@ class RetentionTest {
     assertThat(cluster.commitAttempt(attempt).getOutcome().getKind())
         .isEqualTo(OutcomeKind.COMMITTED);
 
-    acknowledgeBlocks(home, 0);
+    home.acknowledgeBlocks(0);
     assertThat(home.engine.getPrunedSequence()).isEqualTo(1);
     assertThat(home.store.get(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 1))).isNull();
-    assertThat(home.store.countRows(KeySpace.DECISION)).isZero();
+    assertThat(home.store.countRows(KeySpace.NAMED_DECISION)).isZero();
     Attempt retry =
         cluster.createAttempt(attempt.getDecision(), List.of(List.of(postLine(HOME_ACCOUNT, 1))));
     assertThat(cluster.commitAttempt(retry).getErrorCode())
@@ -78,11 +75,11 @@ class RetentionTest {
   void waitsForEveryConsumerAndPrunesNothingWithoutOne() {
     advanceTime(0);
     advanceTime(100_000);
-    acknowledgeBlocks(participant, 0);
+    participant.acknowledgeBlocks(0);
     assertThat(participant.engine.getPrunedSequence()).isZero();
-    acknowledgeBlocks(participant, 1);
+    participant.acknowledgeBlocks(1);
     assertThat(participant.engine.getPrunedSequence()).isEqualTo(1);
-    assertThat(acknowledgeBlocks(cluster.getGroup(2), 0).getErrorCode())
+    assertThat(cluster.getGroup(2).acknowledgeBlocks(0).getErrorCode())
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(cluster.getGroup(2).engine.getPrunedSequence()).isZero();
   }
@@ -92,15 +89,15 @@ class RetentionTest {
     Attempt attempt = cluster.createAttempt(postLine(ACCOUNT, 1));
     cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
     advanceTime(100_000);
-    acknowledgeBlocks(home, 0);
-    reportWatermark();
+    home.acknowledgeBlocks(0);
+    cluster.reportWatermark();
     assertThat(home.engine.listAwaitedWatermarks()).containsExactly(1);
 
     cluster.finalizeVerdict(1, cluster.resolveAttempt(Principal.ofReplica(1, 0), attempt));
     assertThat(participant.readResource(ACCOUNT).getBalance()).isEqualTo(1);
-    reportWatermark();
+    cluster.reportWatermark();
     assertThat(home.engine.listAwaitedWatermarks()).isEmpty();
-    assertThat(home.store.countRows(KeySpace.DECISION)).isZero();
+    assertThat(home.store.countRows(KeySpace.NAMED_DECISION)).isZero();
   }
 
   @Test
@@ -108,10 +105,10 @@ class RetentionTest {
     for (int second = 0; second < 600; second++) {
       cluster.timeMs += 1000;
       cluster.commitEffects(postLine(HOME_ACCOUNT, 1));
-      acknowledgeBlocks(home, 0);
+      home.acknowledgeBlocks(0);
     }
     assertThat(home.store.countRows(KeySpace.HISTORY)).isLessThanOrEqualTo(2);
-    assertThat(home.store.countRows(KeySpace.DECISION)).isBetween(60L, 63L);
+    assertThat(home.store.countRows(KeySpace.NAMED_DECISION)).isBetween(60L, 63L);
     assertThat(home.store.countRows(StateReader.OUTBOX_SPACE)).isBetween(118L, 124L);
     List<HistoryRecord> records = home.readHistory(HOME_ACCOUNT, 1, 1000).getRecordsList();
     assertThat(records).hasSizeBetween(59, 62);
@@ -127,7 +124,7 @@ class RetentionTest {
     home.rules = RulesVersion.V1;
     cluster.commitEffects(postLine(HOME_ACCOUNT, 1));
     advanceTime(100_000);
-    acknowledgeBlocks(home, 0);
+    home.acknowledgeBlocks(0);
     Request.Builder read = Request.newBuilder();
     read.getReadBuilder()
         .getQueryBuilder()
@@ -166,7 +163,7 @@ class RetentionTest {
     home.clockSkewMs = HOUR_MS;
     assertThat(cluster.commitEffects(postLine(HOME_ACCOUNT, 1)).getKind())
         .isEqualTo(OutcomeKind.COMMITTED);
-    acknowledgeBlocks(home, 0);
+    home.acknowledgeBlocks(0);
     assertThat(resumePruning(Principal.ofCoordinator(0), 2).getErrorCode())
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     resumePruning(Principal.OPERATOR, 1);
@@ -185,8 +182,8 @@ class RetentionTest {
     cluster.commitAttempt(attempt);
     advanceTime(50_000);
     home.clockSkewMs = 500_000;
-    acknowledgeBlocks(home, 0);
-    acknowledgeBlocks(home, 0);
+    home.acknowledgeBlocks(0);
+    home.acknowledgeBlocks(0);
     home.clockSkewMs = 0;
 
     Attempt retry =
@@ -199,7 +196,7 @@ class RetentionTest {
     assertThat(home.readHistory(HOME_ACCOUNT, 1, 9).getRecordsList()).hasSize(1);
 
     advanceTime(70_000);
-    acknowledgeBlocks(home, 0);
+    home.acknowledgeBlocks(0);
     assertThat(home.readHistory(HOME_ACCOUNT, 1, 9).getPrunedVersion()).isEqualTo(1);
   }
 
@@ -208,7 +205,7 @@ class RetentionTest {
     advanceTime(0);
     for (int step = 1; step <= 9; step++) {
       home.clockSkewMs = step * 500_000L;
-      acknowledgeBlocks(home, 0);
+      home.acknowledgeBlocks(0);
       assertThat(home.engine.getPruningPausedAtSequence() != 0).isEqualTo(step > 1);
     }
     home.clockSkewMs = 0;
@@ -305,8 +302,8 @@ class RetentionTest {
     cluster.groups.forEach(group -> group.clockSkewMs = 1000 * HOUR_MS);
     advanceTime(0);
     advanceTime(30_000);
-    acknowledgeBlocks(home, 0);
-    Reply earlyWatermark = requestWatermark();
+    home.acknowledgeBlocks(0);
+    Reply earlyWatermark = cluster.requestWatermark();
     Attempt released = cluster.createAttempt(postLine(HOME_ACCOUNT, 5));
     assertThat(cluster.resolveAttempt(Principal.ofCoordinator(0), released).getReleaseReason())
         .isEqualTo(ReleaseReason.OUT_OF_RETENTION);
@@ -321,8 +318,8 @@ class RetentionTest {
     assertThat(home.readResource(HOME_ACCOUNT).getBalance()).isEqualTo(1);
 
     advanceTime(100_000);
-    acknowledgeBlocks(home, 0);
-    assertThat(home.store.countRows(KeySpace.DECISION)).isZero();
+    home.acknowledgeBlocks(0);
+    assertThat(home.store.countRows(KeySpace.NAMED_DECISION)).isZero();
   }
 
   @Test
@@ -345,7 +342,7 @@ class RetentionTest {
     Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
     cluster.commitAttempt(attempt);
     advanceTime(100_000);
-    acknowledgeBlocks(home, 0);
+    home.acknowledgeBlocks(0);
 
     home.clockSkewMs = -HOUR_MS;
     assertThat(cluster.commitAttempt(cluster.createRetry(attempt)).getErrorCode())
@@ -366,30 +363,6 @@ class RetentionTest {
   private void advanceTime(long durationMs) {
     cluster.timeMs += durationMs;
     cluster.groups.forEach(group -> group.executeBlock(List.of()));
-  }
-
-  private static Reply acknowledgeBlocks(TestGroup group, int consumer) {
-    ConsumerAcknowledgement.Builder acknowledgement =
-        ConsumerAcknowledgement.newBuilder()
-            .setSequence(group.engine.getLastReceipt().getSequence());
-    return group.submitRequest(
-        Principal.ofConsumer(consumer),
-        Request.newBuilder().setAcknowledge(acknowledgement).build());
-  }
-
-  private Reply requestWatermark() {
-    return participant.submitRequest(
-        Principal.ofReplica(0, 0),
-        Request.newBuilder().setGetWatermark(WatermarkRequest.getDefaultInstance()).build());
-  }
-
-  private void reportWatermark() {
-    Reply watermark = requestWatermark();
-    home.submitRequest(
-        Principal.ofReplica(0, 0),
-        Request.newBuilder()
-            .setReportWatermark(WatermarkReport.newBuilder().setWatermark(watermark.certificate()))
-            .build());
   }
 
   private Reply resumePruning(Principal sender, long pausedAtSequence) {

@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ReserveRequest;
 import dev.fenceline.protocol.wire.ResolveRequest;
+import dev.fenceline.protocol.wire.WatermarkRequest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -158,6 +159,20 @@ final class TestCluster {
   Reply abortDecision(DecisionKey decision) {
     return getGroup(config.getGroup(decision.getHome()))
         .submitRequest(Principal.ofCoordinator(1), createAbort(decision));
+  }
+
+  /** Returns the watermark of group 1 for group 0. */
+  Reply requestWatermark() {
+    return getGroup(1)
+        .submitRequest(
+            Principal.ofReplica(0, 0),
+            Request.newBuilder().setGetWatermark(WatermarkRequest.getDefaultInstance()).build());
+  }
+
+  void reportWatermark() {
+    Request.Builder request = Request.newBuilder();
+    request.getReportWatermarkBuilder().setWatermark(requestWatermark().certificate());
+    getGroup(0).submitRequest(Principal.ofReplica(0, 0), request.build());
   }
 
   TestGroup getHome(Attempt attempt) {

@@ -120,6 +120,12 @@ final class TestGroup {
     return executeBlock(List.of(createBatch(sender, request))).getFirst();
   }
 
+  Reply acknowledgeBlocks(int consumer) {
+    Request.Builder request = Request.newBuilder();
+    request.getAcknowledgeBuilder().setSequence(engine.getLastReceipt().getSequence());
+    return submitRequest(Principal.ofConsumer(consumer), request.build());
+  }
+
   ParsedBatch createBatch(Principal sender, Request... requests) {
     return ParsedBatch.parseBatch(
         cluster.config,

@@ -46,6 +46,11 @@ public enum KeySpace {
   APPLIED_COPY(20),
   /** By the last date of an interval, home and name. The value is a bitmap of decided dates. */
   DECISION_NAME(21),
+  /**
+   * By home and name, and in a secondary row by date. It replaces {@link #DECISION} in rules
+   * version 4.
+   */
+  NAMED_DECISION(22),
   /** By the last sequence of an interval of blocks, and a key. See {@link ChangeIndex}. */
   CHANGE_INDEX(32),
   /** By home group and commit timestamp: a queued commit that is not in memory. */

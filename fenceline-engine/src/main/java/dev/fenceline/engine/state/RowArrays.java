@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,16 @@ final class RowArrays {
     slots[findSlot(key, hash)] = (long) hash << Integer.SIZE | (getRowCount() + 1);
     keys.addElement(key);
     values.addElement(value);
+  }
+
+  /** Visits the keys in {@code [fromKey, toKey)} in any order, each at least once. */
+  void visitKeys(byte[] fromKey, byte[] toKey, Consumer<byte[]> visitor) {
+    for (int row = 0; row < getRowCount(); row++) {
+      if (keys.compareElement(row, fromKey, 0, fromKey.length) >= 0
+          && keys.compareElement(row, toKey, 0, toKey.length) < 0) {
+        visitor.accept(keys.copyElement(row));
+      }
+    }
   }
 
   /** Writes the rows in the order of their keys. It may run on another thread. */

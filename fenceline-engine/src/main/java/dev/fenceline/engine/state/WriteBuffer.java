@@ -4,6 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers writes of single rows, and serves reads of them until the store has their checkpoint. */
@@ -38,6 +42,31 @@ public final class WriteBuffer {
     return value.length == 0 ? null : value;
   }
 
+  /** Returns the first {@code limit} rows in {@code [fromKey, toKey)}, whichever are stored yet. */
+  public NavigableMap<RowKey, byte[]> readPage(byte[] fromKey, byte[] toKey, int limit) {
+    moveRecentRows();
+    NavigableMap<RowKey, byte[]> page = new TreeMap<>();
+    reader.scan(
+        fromKey,
+        toKey,
+        (key, storedValue) -> {
+          addLatestValue(page, new RowKey(key), storedValue);
+          return page.size() < limit;
+        });
+    byte[] endKey = page.size() < limit ? toKey : page.lastKey().getBytes();
+    Consumer<byte[]> addBufferedRow =
+        key -> {
+          addLatestValue(page, new RowKey(key), DELETED);
+          if (page.size() > limit) {
+            page.pollLastEntry();
+          }
+        };
+    rows.visitKeys(fromKey, endKey, addBufferedRow);
+    capturedGenerations.forEach(
+        generation -> generation.rows().visitKeys(fromKey, endKey, addBufferedRow));
+    return page;
+  }
+
   /** Requires a value that is not empty. */
   public void putRow(RowKey key, byte[] value) {
     if (recentRows.put(key, value) == null && recentRows.size() >= MAX_RECENT_COUNT) {
@@ -69,6 +98,13 @@ public final class WriteBuffer {
       value = newestFirst.next().rows().getValue(key.getBytes(), hash);
     }
     return value;
+  }
+
+  private void addLatestValue(Map<RowKey, byte[]> page, RowKey key, byte[] storedValue) {
+    byte[] value = Objects.requireNonNullElse(findOlderValue(key), storedValue);
+    if (value.length > 0) {
+      page.put(key, value);
+    }
   }
 
   private void moveRecentRows() {

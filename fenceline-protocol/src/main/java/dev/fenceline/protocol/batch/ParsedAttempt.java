@@ -10,6 +10,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Attempt;
@@ -41,6 +42,7 @@ public final class ParsedAttempt {
   private final int homeGroup;
   private final String homeTerminal;
   private final long date;
+  private final long retentionDate;
   private final boolean isCompensation;
   private final boolean isDateImplicit;
   private final int coordinator;
@@ -64,6 +66,7 @@ public final class ParsedAttempt {
     this.homeFence = homeFence;
     homeTerminal = Names.getTerminal(decision.getHome());
     date = decision.getDate();
+    retentionDate = Math.max(date, attempt.getRetentionDate());
     isCompensation = decision.getIsCompensation();
     isDateImplicit = attempt.getIsDateImplicit();
     coordinator = attempt.getCoordinator();
@@ -108,6 +111,7 @@ public final class ParsedAttempt {
           "timestamp_window_ms=" + windowMs + " exceeds " + Limits.MAX_TIMESTAMP_WINDOW_MS);
     }
     checkLeaseOrigins(attempt);
+    checkRetentionDate(attempt);
     int previousGroup = -1;
     for (GroupFence fence : attempt.getFencesList()) {
       if (fence.getGroup() <= previousGroup || fence.getGroup() >= config.groupCount()) {
@@ -152,6 +156,11 @@ public final class ParsedAttempt {
 
   public long getDate() {
     return date;
+  }
+
+  /** Returns the date by which the groups accept, remember and settle the attempt. */
+  public long getRetentionDate() {
+    return retentionDate;
   }
 
   public boolean isCompensation() {
@@ -278,6 +287,19 @@ public final class ParsedAttempt {
       }
     }
     return null;
+  }
+
+  private static void checkRetentionDate(Attempt attempt) {
+    long retentionDate = attempt.getRetentionDate();
+    DecisionKey decision = attempt.getDecision();
+    if (retentionDate != 0
+        && (!decision.getIsCompensation()
+            || retentionDate <= decision.getDate()
+            || retentionDate - decision.getDate() > RetentionPolicy.MAX_EXTENDED_SECONDS)) {
+      throw new IllegalArgumentException(
+          "retention_date=%d needs a compensation, and must be 1 to %d s above date=%d"
+              .formatted(retentionDate, RetentionPolicy.MAX_EXTENDED_SECONDS, decision.getDate()));
+    }
   }
 
   private static void checkLeaseOrigins(Attempt attempt) {

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupFence;
@@ -17,6 +18,7 @@ import dev.fenceline.protocol.wire.Vote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +101,20 @@ public final class VoteTally {
     if (release != null) {
       return verdict.setRelease(release.addAllFailures(failures)).build();
     }
+    findLastLeaseEnd(index).ifPresent(verdict::setLastLeaseEnd);
     return verdict.setOutcome(createCommit(index, timestamp)).build();
+  }
+
+  /** Is empty if a group has voted under protocol version 3, and for a compensation. */
+  private OptionalLong findLastLeaseEnd(int index) {
+    boolean isReported = getCandidateVote(getVote(homeGroup), index).hasLastLeaseEnd();
+    long lastLeaseEnd = 0;
+    for (PartReference part : attempt.getCandidates(index).getPartsList()) {
+      CandidateVote vote = getCandidateVote(getVote(part.getGroup()), index);
+      isReported &= vote.hasLastLeaseEnd();
+      lastLeaseEnd = Math.max(lastLeaseEnd, vote.getLastLeaseEnd());
+    }
+    return isReported ? OptionalLong.of(lastLeaseEnd) : OptionalLong.empty();
   }
 
   /** Returns the outcome that commits the candidate at {@code index}. It needs the home's vote. */
@@ -203,8 +218,12 @@ public final class VoteTally {
   }
 
   private static CandidateStatus getStatus(Vote vote, int index) {
+    return getCandidateVote(vote, index).getStatus();
+  }
+
+  private static CandidateVote getCandidateVote(Vote vote, int index) {
     return index < vote.getCandidatesCount()
-        ? vote.getCandidates(index).getStatus()
-        : CandidateStatus.NOT_INVOLVED;
+        ? vote.getCandidates(index)
+        : CandidateVote.getDefaultInstance();
   }
 }

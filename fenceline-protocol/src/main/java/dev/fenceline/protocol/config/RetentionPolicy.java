@@ -7,10 +7,28 @@ import java.util.concurrent.TimeUnit;
 
 /** Computes how long the groups keep a decision. Dates and times are Unix seconds. */
 public record RetentionPolicy(long retentionSeconds, long granularitySeconds) {
+  /** Leases extend the retention of a commit to at most this long after its date. */
+  public static final long MAX_EXTENDED_SECONDS = TimeUnit.DAYS.toSeconds(400);
+
+  /** Stands for a lease end that no group has reported, and gives the longest retention. */
+  public static final long UNKNOWN_LEASE_END = Long.MAX_VALUE;
+
   public static RetentionPolicy fromConfig(ClusterConfig config) {
     return new RetentionPolicy(
         config.getSetting(Setting.RETENTION_SECONDS),
         config.getSetting(Setting.DATE_GRANULARITY_SECONDS));
+  }
+
+  /** Returns the date that contains {@code time}. */
+  public long computeDate(long time) {
+    return time - time % granularitySeconds;
+  }
+
+  /** Returns the date with which a decision leaves the retention. */
+  public long computeRetentionDate(long date, long lastLeaseEnd) {
+    return lastLeaseEnd <= date
+        ? date
+        : Math.max(date, computeDate(capLeaseEnd(date, lastLeaseEnd)));
   }
 
   /** Returns a time until which the groups keep the outcome of {@code verdict}, and its effects. */
@@ -19,13 +37,18 @@ public record RetentionPolicy(long retentionSeconds, long granularitySeconds) {
     DecisionOutcome outcome = verdict.getOutcome();
     return retentionSeconds
         + (outcome.getKind() == OutcomeKind.COMMITTED
-            ? computeRetentionStart(date, outcome.getCommitTimestamp())
+            ? computeRetentionStart(date, verdict.getLastLeaseEnd(), outcome.getCommitTimestamp())
             : date + granularitySeconds);
   }
 
-  /** The outcome is pruned by its date, and the effects by the time of their block. */
-  private long computeRetentionStart(long date, long commitTimestamp) {
-    long commitTime = TimeUnit.MICROSECONDS.toSeconds(commitTimestamp);
-    return Math.max(date, Math.min(commitTime, date + granularitySeconds));
+  /** Returns the time from which the retention of a commit and its effects counts. */
+  public long computeRetentionStart(long date, long lastLeaseEnd, long commitTimestamp) {
+    long commitTime =
+        Math.min(TimeUnit.MICROSECONDS.toSeconds(commitTimestamp), date + granularitySeconds);
+    return Math.max(Math.max(date, commitTime), capLeaseEnd(date, lastLeaseEnd));
+  }
+
+  private long capLeaseEnd(long date, long lastLeaseEnd) {
+    return Math.min(lastLeaseEnd, date + MAX_EXTENDED_SECONDS - retentionSeconds);
   }
 }

@@ -21,6 +21,7 @@ import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayDeque;
@@ -185,6 +186,11 @@ final class ExecutionChain {
   /** Returns false if {@code batch} may read results below a replica's backfill boundary. */
   boolean canExecute(ParsedBatch batch, LongSupplier boundarySource) {
     for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+      if (parsed.getKind() == Request.KindCase.MIGRATE_DECISIONS
+          && boundarySource.getAsLong() != StoredHistory.COMPLETE
+          && !getEngine().isDecisionMigrationStored()) {
+        return false;
+      }
       Query query = findQuery(parsed);
       long boundary = query == null ? StoredHistory.COMPLETE : boundarySource.getAsLong();
       if (query != null

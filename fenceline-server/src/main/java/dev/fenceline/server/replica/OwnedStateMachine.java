@@ -230,6 +230,16 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public boolean isDecisionMigrationDue() {
+    return getDelegate().isDecisionMigrationDue();
+  }
+
+  @Override
+  public boolean isDecisionMigrationStored() {
+    return getDelegate().isDecisionMigrationStored();
+  }
+
+  @Override
   public List<Integer> listAwaitedWatermarks() {
     return getDelegate().listAwaitedWatermarks();
   }

@@ -18,6 +18,7 @@ import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.IncludedResult;
+import dev.fenceline.protocol.wire.MigrateDecisionsRequest;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResolveRequest;
@@ -57,6 +58,10 @@ final class Resolver {
 
   private static final Request ADVANCE_CLOCK =
       Request.newBuilder().setAdvanceClock(AdvanceClockRequest.getDefaultInstance()).build();
+  private static final Request MIGRATE_DECISIONS =
+      Request.newBuilder()
+          .setMigrateDecisions(MigrateDecisionsRequest.getDefaultInstance())
+          .build();
 
   /** A replica of another group. Its replies count even after another one is asked. */
   private static final class Remote {
@@ -123,6 +128,9 @@ final class Resolver {
             && chain.getEngine().isClockAdvanceDue(environment.scheduler().getWallClockMillis()))) {
       submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
     }
+    if (consensus.isLeader() && chain.getEngine().isDecisionMigrationDue()) {
+      submitService.submitOwnRequests(List.of(MIGRATE_DECISIONS));
+    }
     if (nowNanos - lastRoundNanos < INTERVAL_NANOS || !consensus.isActive()) {
       return;
     }
@@ -132,6 +140,10 @@ final class Resolver {
         chain.getEngine(), nowNanos, environment.scheduler().getWallClockMillis());
     if (pruningTrigger.pollBlockRequest(chain.getEngine(), nowNanos)) {
       submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
+    }
+    // Pruning waits for the migration, so a leader must not be able to withhold it.
+    if (chain.getEngine().isDecisionMigrationDue()) {
+      submitService.submitOwnRequests(List.of(MIGRATE_DECISIONS));
     }
     // Only a block restarts the group clock, and with it the ages of the reservations.
     if (round % ROUNDS_PER_REPLICA == 0

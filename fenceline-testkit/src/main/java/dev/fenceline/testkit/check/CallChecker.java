@@ -6,6 +6,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.effect.Effect;
@@ -244,6 +245,10 @@ final class CallChecker {
             Promise.P6, decision + " has certificates for two outcomes; run `fenceline audit`");
       }
       decision.outcomeFingerprint = fingerprint;
+      decision.retainedUntil =
+          Math.max(
+              decision.retainedUntil,
+              RetentionPolicy.fromConfig(config).computeRetainedUntil(verdict));
       decision.isOwnAttempt |=
           isCommitCall && verdict.getAttemptId().equals(outcome.getAttemptId());
     }

@@ -43,6 +43,9 @@ final class DecisionRecord {
 
   long outcomeSequence;
 
+  /** The Unix time until which the home must know the outcome; 0 without a certificate. */
+  long retainedUntil;
+
   /** The fingerprint of what the calls reported; 0 if they reported no outcome. */
   long claimFingerprint;
 

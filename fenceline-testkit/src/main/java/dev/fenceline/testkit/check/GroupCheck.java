@@ -8,7 +8,6 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
@@ -21,7 +20,8 @@ import dev.fenceline.protocol.wire.Verdict;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -61,7 +61,7 @@ final class GroupCheck {
 
   void checkGroup() throws IOException, InterruptedException {
     readSampledResources();
-    Map<DecisionKey, DecisionOutcome> answers = readSampledOutcomes();
+    Map<DecisionRecord, DecisionOutcome> answers = readSampledOutcomes();
     replay = createReplay();
     boolean isOwner = context.options().isOwner(group, context.config().groupCount());
     deliveries =
@@ -79,9 +79,7 @@ final class GroupCheck {
     }
     Objects.requireNonNull(replay).finishReplay();
     outcomes.checkDecisions(history.decisions, firstSequence);
-    if (firstSequence == 1) {
-      answers.forEach(outcomes::checkAnswer);
-    }
+    answers.forEach((decision, answer) -> outcomes.checkAnswer(decision, answer, firstSequence));
     checkReceipts();
     if (deliveries != null) {
       checkDeliveries(deliveries, Objects.requireNonNull(replay));
@@ -187,19 +185,22 @@ final class GroupCheck {
     }
   }
 
-  private Map<DecisionKey, DecisionOutcome> readSampledOutcomes()
+  /** Reads outcomes of every age among those that the group must still know. */
+  private Map<DecisionRecord, DecisionOutcome> readSampledOutcomes()
       throws IOException, InterruptedException {
-    Map<DecisionKey, DecisionOutcome> answers = new HashMap<>();
-    long retentionStart =
-        Instant.now().getEpochSecond() - context.config().getSetting(Setting.RETENTION_SECONDS) / 2;
-    for (DecisionRecord decision : history.decisions.reversed()) {
-      if (answers.size() < SAMPLED_DECISION_COUNT
-          && decision.outcomeFingerprint != 0
-          && decision.key.getDate() > retentionStart) {
-        Answer answer =
-            context.cluster().runQuery(group, Query.newBuilder().setOutcome(decision.key).build());
-        answers.put(decision.key, answer.getOutcome().getOutcome());
-      }
+    long minRetainedUntil =
+        Instant.now().getEpochSecond() + context.config().getSetting(Setting.RETENTION_SECONDS) / 2;
+    List<DecisionRecord> retained =
+        history.decisions.stream()
+            .filter(decision -> decision.retainedUntil > minRetainedUntil)
+            .toList();
+    Map<DecisionRecord, DecisionOutcome> answers = new LinkedHashMap<>();
+    int stride = Math.ceilDiv(retained.size(), SAMPLED_DECISION_COUNT);
+    for (int index = retained.size() - 1; index >= 0; index -= stride) {
+      DecisionRecord decision = retained.get(index);
+      Answer answer =
+          context.cluster().runQuery(group, Query.newBuilder().setOutcome(decision.key).build());
+      answers.put(decision, answer.getOutcome().getOutcome());
     }
     return answers;
   }

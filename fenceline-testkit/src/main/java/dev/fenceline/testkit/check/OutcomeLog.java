@@ -76,8 +76,18 @@ final class OutcomeLog {
   }
 
   /** Compares a replica group's answer to an outcome query with its stream. */
-  void checkAnswer(DecisionKey key, DecisionOutcome answer) {
-    if (outcomes.get(Fingerprints.computeFingerprint(key))
+  void checkAnswer(DecisionRecord decision, DecisionOutcome answer, long firstSequence) {
+    DecisionKey key = decision.key;
+    if (firstSequence > 1) {
+      if (DecisionRecord.computeClaimFingerprint(answer) != decision.claimFingerprint) {
+        addViolation(
+            Promise.P2,
+            key,
+            "has retained_until="
+                + decision.retainedUntil
+                + ", but a read does not return its outcome");
+      }
+    } else if (outcomes.get(Fingerprints.computeFingerprint(key))
         != Fingerprints.computeFingerprint(answer)) {
       addViolation(Promise.P2, key, "has an outcome in the stream that a read does not return");
     }

@@ -4,6 +4,8 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.testkit.simulation.invariant.CommittedState;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -13,6 +15,10 @@ import java.util.Set;
 /** Draws branches that contend for a few resources, with every kind of effect. */
 final class BranchGenerator {
   private static final int WINDOW_SECONDS = 10;
+
+  /** The windows of every second berth start here, so its leases outlast a short retention. */
+  private static final long FUTURE_WINDOW_START =
+      SimulatedProcess.START_WALL_CLOCK_MS / 1000 + Duration.ofDays(30).toSeconds();
 
   /** A block with this many large commands makes the leader pipeline its proposals. */
   private static final int LARGE_COMMAND_COUNT = 33;
@@ -101,7 +107,9 @@ final class BranchGenerator {
       return new Effect.ReleaseLease(
           resource, lease.start(), sampler.drawPercent(90) ? lease.holder() : drawHolder());
     }
-    long start = (long) sampler.drawIndex(windowCount) * WINDOW_SECONDS;
+    long start =
+        (resource.hashCode() % 2 == 0 ? FUTURE_WINDOW_START : 0)
+            + (long) sampler.drawIndex(windowCount) * WINDOW_SECONDS;
     return sampler.drawPercent(5)
         ? new Effect.ReleaseLease(resource, start, drawHolder())
         : new Effect.AcquireLease(

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.ResourceState;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.testkit.simulation.invariant.CommittedState;
 import dev.fenceline.testkit.simulation.invariant.ViolationException;
 import dev.fenceline.testkit.simulation.invariant.Violations;
@@ -38,6 +39,7 @@ public final class Simulation {
   private final Workload workload;
   private final FaultSchedule faults;
   private final boolean replacesKeys;
+  private int retainedCommitCount;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -102,6 +104,12 @@ public final class Simulation {
       cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
       cluster.getMonitor().checkFinalState();
     }
+    if (cluster.getPlan().hasShortRetention()
+        && cluster.getConfig().getProtocolVersion().getRules().isAtLeast(RulesVersion.V4)) {
+      retainedCommitCount = new RetentionPhase(cluster, workload, PROGRESS_TIMEOUT).runPhase();
+      cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
+      cluster.getMonitor().checkFinalState();
+    }
   }
 
   private Map<String, Long> countEvents() {
@@ -113,6 +121,7 @@ public final class Simulation {
     counts.put("blocks", state.getBlockCount());
     counts.put("epochs_with_commits", state.getEpochCount());
     counts.put("pruned_checkpoints", (long) cluster.getMonitor().getPrunedCheckpointCount());
+    counts.put("commits_checked_past_retention", (long) retainedCommitCount);
     counts.put("reads", (long) workload.getCompletedReadCount());
     counts.put("replica_reads", cluster.getMonitor().getReplicaReadCount());
     counts.put("repeated_calls", (long) workload.getRepeatedCallCount());

@@ -128,6 +128,14 @@ final class FaultyClusterTest extends CheckTestBase {
   }
 
   @Test
+  void failsP2OnAnOutcomeThatIsForgottenWithItsBlock() throws Exception {
+    cluster.prunedSequence = 1;
+    assertPasses();
+    cluster.forgottenSequence = 1;
+    assertViolates(Promise.P2, "retained_until");
+  }
+
+  @Test
   void mergesShardsThatTogetherCoverEveryCommit() throws Exception {
     calls.add(calls.getFirst());
     assertThat(checkInShards().getViolations()).isEmpty();

@@ -25,6 +25,9 @@ final class RecordedCluster implements ClusterAccess {
   UnaryOperator<LedgerStatus> statusFilter = status -> status;
   long prunedSequence;
 
+  /** Reads do not return the outcomes of the blocks up to this one. */
+  long forgottenSequence;
+
   private final ClusterConfig config;
   private final List<SigningGroup> groups;
 
@@ -49,6 +52,7 @@ final class RecordedCluster implements ClusterAccess {
       case HISTORY -> answer.getHistoryBuilder().setHasMore(true);
       default ->
           listBlocks(group).stream()
+              .skip(forgottenSequence)
               .flatMap(block -> block.results().stream())
               .map(result -> StreamBlock.parseResult(result).getVerdict())
               .filter(verdict -> verdict.getDecision().equals(query.getOutcome()))

@@ -1,10 +1,12 @@
 package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Frame;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RetentionScenarioTest {
   private static final long HOUR_MS = 3_600_000;
@@ -56,15 +57,41 @@ final class RetentionScenarioTest {
   @CsvSource({"false, 0", "true, 0", "false, 250", "true, 250"})
   void findsAnImplicitDateThroughoutRetentionWhileAllClocksStayAhead(
       boolean isRestarted, int secondsBeforeCommit) {
-    checkImplicitDate(30_000, isRestarted, secondsBeforeCommit);
+    moveClocksAhead(30_000, isRestarted, secondsBeforeCommit);
+    checkImplicitDate();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After an outage of that length, these are the dates of a caller that is behind",
-      withExceptions = AssertionError.class)
-  void findsAnImplicitDateWhileAllClocksStayOverASeventhOfTheRetentionAhead() {
-    checkImplicitDate(40_000, true, 330);
+  void refusesANewImplicitDateWhileAllClocksStayOverASeventhOfTheRetentionAhead() {
+    moveClocksAhead(40_000, true, 330);
+    FencelineClient client = scenario.cluster.getCoordinator(0).getClient();
+    DecisionId earlier = commitExplicitName("earlier");
+    scenario.cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(commitImplicitName("earlier")).isEqualTo(earlier.date());
+    for (int second = 0; second < 208; second++) {
+      assertThatThrownBy(() -> commitImplicitName("fee"))
+          .hasMessageContaining("correct the clocks");
+      runWithCommits(1);
+    }
+    DecisionId id = client.createDecisionId(ClusterPlan.getZone(0), "fee");
+    assertThatThrownBy(() -> scenario.awaitResult(client.abort(id)))
+        .hasMessageContaining("correct the clocks");
+    assertThat(scenario.awaitResult(client.readOutcome(id))).isEmpty();
+  }
+
+  @Test
+  void acceptsAnOldImplicitIdFromACallerWithACorrectClock() {
+    moveClocksAhead(0, false, 0);
+    FencelineClient client = scenario.cluster.getCoordinator(0).getClient();
+    DecisionId committedId = client.createDecisionId(ClusterPlan.getZone(0), "committed");
+    DecisionId abortedId = client.createDecisionId(ClusterPlan.getZone(0), "aborted");
+    runWithCommits(60);
+
+    assertThat(commitCommand(committedId)).isEqualTo(committedId);
+    assertThat(scenario.awaitResult(client.abort(abortedId)))
+        .isInstanceOfSatisfying(
+            Outcome.Aborted.class, aborted -> assertThat(aborted.isReplay()).isFalse());
   }
 
   /** The leader would refuse a batch with all the copies, and its follower would suspect it. */
@@ -164,16 +191,19 @@ final class RetentionScenarioTest {
     assertThat(requests.stream().filter(Request::hasGetWatermark).count()).isBetween(7L, 35L);
   }
 
-  private void checkImplicitDate(long offsetMs, boolean isRestarted, int secondsBeforeCommit) {
+  private void moveClocksAhead(long offsetMs, boolean isRestarted, int secondsBeforeCommit) {
     scenario =
         new Scenario(
             ClusterPlan.createDefault(1)
                 .withSetting(Setting.RETENTION_SECONDS, 210)
                 .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1));
-    SimulatedCluster cluster = scenario.cluster;
     commitImplicitName("first");
     moveAllClocks(offsetMs, isRestarted);
     runWithCommits(secondsBeforeCommit);
+  }
+
+  private void checkImplicitDate() {
+    SimulatedCluster cluster = scenario.cluster;
     long expectedDate = commitImplicitName("fee");
     long endNanos = cluster.getQueue().getNowNanos() + Duration.ofSeconds(208).toNanos();
 
@@ -220,17 +250,33 @@ final class RetentionScenarioTest {
 
   private void runWithCommits(int seconds) {
     for (int second = 0; second < seconds; second++) {
-      commitImplicitName("other-" + scenario.cluster.getQueue().getNowNanos());
+      commitExplicitName("other-" + scenario.cluster.getQueue().getNowNanos());
       scenario.cluster.runFor(Duration.ofSeconds(1));
     }
   }
 
   /** Returns the date of the outcome. */
   private long commitImplicitName(String name) {
+    return commitCommand(createImplicitId(name)).date();
+  }
+
+  private DecisionId commitExplicitName(String name) {
+    DecisionId id = createImplicitId(name);
+    return commitCommand(id.withDate(id.date()));
+  }
+
+  private DecisionId createImplicitId(String name) {
+    return scenario
+        .cluster
+        .getCoordinator(0)
+        .getClient()
+        .createDecisionId(ClusterPlan.getZone(0), name);
+  }
+
+  private DecisionId commitCommand(DecisionId id) {
     FencelineClient client = scenario.cluster.getCoordinator(0).getClient();
-    DecisionId id = client.createDecisionId(ClusterPlan.getZone(0), name);
-    Branch branch = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", name));
-    return scenario.awaitCommit(client.launch(id, List.of(branch)).commit()).decision().date();
+    Branch branch = Branch.of(new Effect.ExternalCommand(id.home() + "/crane", id.name()));
+    return scenario.awaitCommit(client.launch(id, List.of(branch)).commit()).decision();
   }
 
   private boolean isFirstVersionPruned() {

@@ -27,6 +27,7 @@ final class Attempts {
   record Terms(
       long callId,
       boolean isDateImplicit,
+      boolean isClockChecked,
       boolean isLast,
       boolean isParallel,
       boolean isHomeOptional,
@@ -96,6 +97,8 @@ final class Attempts {
             .setNonce(sessions.createMessageId())
             .setCallId(terms.callId())
             .setIsDateImplicit(terms.isDateImplicit())
+            .setIsClockChecked(terms.isClockChecked())
+            .setRetentionDate(decision.retentionDate)
             .setIsLast(terms.isLast());
     selection
         .getCandidates()

@@ -85,6 +85,7 @@ final class CommitCall extends PendingCall<Outcome>
   private int attemptGeneration;
   private boolean areStalledGroupsProbed;
   private boolean isOutcomeProbed;
+  private boolean isClockChecked;
 
   /** Once the home group has blocked the decision, each attempt renews the claim there. */
   private boolean isBlockedAtHome;
@@ -264,6 +265,7 @@ final class CommitCall extends PendingCall<Outcome>
           new Attempts.Terms(
               callId,
               id.isDateImplicit(),
+              isClockChecked,
               isLast && isRejectionAllowed,
               isParallel,
               !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0,
@@ -323,6 +325,12 @@ final class CommitCall extends PendingCall<Outcome>
       case DECIDED_ON_OTHER_DATE -> {
         redirectToOutcome(id.withDate(release.getDecidedDate()));
         return;
+      }
+      case STALE_IMPLICIT_DATE -> {
+        isClockChecked = verdicts.checkClock(this, release);
+        if (!isClockChecked) {
+          return;
+        }
       }
       case CONTENDED -> {
         // The proof of a wait for a reservation in doubt stops the claims in every group.

@@ -96,7 +96,8 @@ public final class Coordinator {
   public CompletableFuture<Outcome> commitCompensation(
       DecisionId id,
       SortedMap<Integer, List<Effect>> effectsByGroup,
-      Map<Integer, List<Long>> leaseOrigins) {
+      Map<Integer, List<Long>> leaseOrigins,
+      long retentionDate) {
     List<EncodedBranch.Part> parts = new ArrayList<>();
     var partIndexes = new ByteArrayOutputStream();
     effectsByGroup.forEach(
@@ -114,6 +115,7 @@ public final class Coordinator {
             DecisionListener.NONE,
             /* isSpeculationEnabled= */ false);
     decision.leaseOrigins = leaseOrigins;
+    decision.retentionDate = retentionDate;
     dispatcher.checkOpen();
     sessions.admitCall(decision.homeGroup);
     return startCommit(

@@ -24,6 +24,9 @@ final class LiveDecision {
   /** For a compensation, the origins of the leases that it releases or restores, by group. */
   Map<Integer, List<Long>> leaseOrigins = Map.of();
 
+  /** For a compensation, the retention date of an original that outlasts its own date, or 0. */
+  long retentionDate;
+
   /** Set if the date is implicit and the outcome is recorded on another. Any thread may read it. */
   volatile @Nullable DecisionKey decidedKey;
 

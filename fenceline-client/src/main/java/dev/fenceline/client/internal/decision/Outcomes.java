@@ -61,9 +61,10 @@ public final class Outcomes {
 
   /** Returns the dates for which {@code answer} rules out an outcome, unless it has one. */
   public static Optional<DateRange> findCoveredDates(DecisionId requested, OutcomeAnswer answer) {
+    long firstDate = answer.hasFirstCoveredDate() ? answer.getFirstCoveredDate() : requested.date();
     return answer.hasOutcome()
         ? Optional.empty()
-        : Optional.of(new DateRange(requested.date(), requested.date()));
+        : Optional.of(new DateRange(firstDate, requested.date()));
   }
 
   /** Returns the outcome inside a certificate that the client has verified. */

@@ -26,11 +26,13 @@ import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResolveRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -43,10 +45,12 @@ final class Verdicts {
     private final DecisionId id;
     private final boolean isLookup;
 
-    /** Set while the call waits to repeat an abort that found the decision bound to an attempt. */
+    /** Set while the call waits to repeat an abort that the home has released. */
     private boolean isRetryDue;
 
     private boolean isDecisionBound;
+    private boolean isClockChecked;
+    private long abortNonce;
     private long retryAtNanos = scheduler.getMonotonicNanos();
 
     VerdictCall(DecisionId id, Request.Builder request) {
@@ -57,6 +61,7 @@ final class Verdicts {
           createMatcher(id, request));
       this.id = id;
       this.isLookup = request.hasResolve();
+      this.abortNonce = request.getAbort().getNonce();
     }
 
     @Override
@@ -65,6 +70,7 @@ final class Verdicts {
         isRetryDue = false;
         retryAtNanos = nowNanos + Timing.MIN_TIMEOUT_NANOS;
         Request.Builder request = createAbortRequest(id);
+        abortNonce = request.getAbortBuilder().setIsClockChecked(isClockChecked).getNonce();
         submitNextRequest(request, createMatcher(id, request));
       }
     }
@@ -75,6 +81,11 @@ final class Verdicts {
       if (verdict.getRelease().getReason() == ReleaseReason.RIVAL_ATTEMPT) {
         isRetryDue = true;
         isDecisionBound = true;
+        return;
+      }
+      if (verdict.getRelease().getReason() == ReleaseReason.STALE_IMPLICIT_DATE) {
+        isClockChecked = checkClock(this, verdict.getRelease());
+        isRetryDue = isClockChecked;
         return;
       }
       if (verdict.hasRelease()) {
@@ -98,6 +109,10 @@ final class Verdicts {
     }
 
     private boolean isOwnAbort(DecisionOutcome outcome, Certificate certificate) {
+      if (outcome.getAbortNonce() != 0) {
+        return outcome.getAbortNonce() == abortNonce;
+      }
+      // Protocol version 3 records only the block.
       return outcome.getKind() == OutcomeKind.ABORTED
           && outcome.getSequence()
               == VoteCertificates.parseAnyFormat(certificate).receipt().getSequence();
@@ -176,6 +191,25 @@ final class Verdicts {
     redirectCall(call, createLookup(decided), converter);
   }
 
+  /**
+   * Returns true if an implicit date is stale only because its id is old. If this process's clock
+   * is behind too, it fails {@code call}: a retry within the retention could then commit again.
+   */
+  boolean checkClock(PendingCall<Outcome> call, Release staleDate) {
+    long nowSeconds = scheduler.getWallClockMillis() / 1000;
+    boolean isCurrent = nowSeconds >= staleDate.getMinimumDate();
+    if (!isCurrent) {
+      call.fail(
+          new FencelineException(
+              FencelineException.Code.DATE_OUT_OF_RETENTION,
+              "this host's clock shows %s, but the home group's retention time has passed %s, so it would forget the decision early; correct the clocks"
+                  .formatted(
+                      Instant.ofEpochSecond(nowSeconds),
+                      Instant.ofEpochSecond(staleDate.getMinimumDate()))));
+    }
+    return isCurrent;
+  }
+
   private VerdictCall createAbort(DecisionId id) {
     return new VerdictCall(id, createAbortRequest(id));
   }
@@ -221,7 +255,8 @@ final class Verdicts {
         && (verdict.hasOutcome()
             || verdict.getRelease().getReason() == ReleaseReason.RIVAL_ATTEMPT
             || (id.isDateImplicit()
-                && verdict.getRelease().getReason() == ReleaseReason.DECIDED_ON_OTHER_DATE));
+                && (verdict.getRelease().getReason() == ReleaseReason.DECIDED_ON_OTHER_DATE
+                    || verdict.getRelease().getReason() == ReleaseReason.STALE_IMPLICIT_DATE)));
   }
 
   /**

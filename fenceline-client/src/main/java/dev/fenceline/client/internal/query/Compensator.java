@@ -13,6 +13,7 @@ import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,7 +51,7 @@ public final class Compensator {
         .thenCompose(
             answer ->
                 answer.getOutcome().getKind() == OutcomeKind.COMMITTED
-                    ? reverseBranch(Outcomes.getDecidedId(original, answer), answer.getOutcome())
+                    ? reverseBranch(Outcomes.getDecidedId(original, answer), answer)
                     : CompletableFuture.completedFuture(
                         new Compensation(
                             Compensation.Status.NOT_COMMITTED,
@@ -61,11 +62,10 @@ public final class Compensator {
                             Outcomes.findCoveredDates(original, answer))));
   }
 
-  private CompletableFuture<Compensation> reverseBranch(
-      DecisionId original, DecisionOutcome outcome) {
+  private CompletableFuture<Compensation> reverseBranch(DecisionId original, OutcomeAnswer answer) {
     DecisionId id = original.toCompensationId();
     return queries
-        .readParts(original, outcome)
+        .readParts(original, answer.getOutcome())
         .thenCompose(parts -> collectReversals(original, parts))
         .thenCompose(
             reversals ->
@@ -74,7 +74,10 @@ public final class Compensator {
                         recorded ->
                             recorded
                                 .map(CompletableFuture::completedFuture)
-                                .orElseGet(() -> commitReversals(id, reversals))));
+                                .orElseGet(
+                                    () ->
+                                        commitReversals(
+                                            id, reversals, answer.getRetentionDate()))));
   }
 
   /** Aborts the repair of each missing part first, so that none commits after the compensation. */
@@ -164,7 +167,8 @@ public final class Compensator {
                     : CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  private CompletableFuture<Compensation> commitReversals(DecisionId id, List<Reversal> reversals) {
+  private CompletableFuture<Compensation> commitReversals(
+      DecisionId id, List<Reversal> reversals, long retentionDate) {
     List<Reversal> parts = reversals.stream().filter(part -> !part.steps().isEmpty()).toList();
     if (parts.isEmpty()) {
       return CompletableFuture.completedFuture(
@@ -175,7 +179,7 @@ public final class Compensator {
             part ->
                 new LeaseTracer(queries, part, other -> readReversal(other, part.group()))
                     .traceLeases())
-        .thenCompose(traced -> startCommit(id, traced))
+        .thenCompose(traced -> startCommit(id, traced, retentionDate))
         .thenApply(outcome -> convertOutcome(outcome, reversals))
         .exceptionallyCompose(
             failure ->
@@ -202,14 +206,15 @@ public final class Compensator {
             });
   }
 
-  private CompletableFuture<Outcome> startCommit(DecisionId id, List<Reversal> reversals) {
+  private CompletableFuture<Outcome> startCommit(
+      DecisionId id, List<Reversal> reversals, long retentionDate) {
     SortedMap<Integer, List<Effect>> effects = new TreeMap<>();
     Map<Integer, List<Long>> origins = new HashMap<>();
     for (Reversal reversal : reversals) {
       effects.put(reversal.group(), reversal.listEffects());
       origins.put(reversal.group(), reversal.listLeaseOrigins());
     }
-    return coordinator.commitCompensation(id, effects, origins);
+    return coordinator.commitCompensation(id, effects, origins, retentionDate);
   }
 
   private static Compensation convertOutcome(Outcome outcome, List<Reversal> reversals) {

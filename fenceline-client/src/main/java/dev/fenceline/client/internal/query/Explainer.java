@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal.query;
 
+import dev.fenceline.client.DateRange;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.Explanation;
@@ -98,7 +99,7 @@ public final class Explainer {
                   0,
                   isInProgress || hasUnlistedReservations
                       ? "The decision has no outcome yet."
-                      : describeAbsence(id));
+                      : describeAbsence(id, lookup.coveredDates().orElseThrow()));
               return new Explanation(
                   id, outcome, lookup.coveredDates(), false, List.copyOf(reasons));
             });
@@ -119,11 +120,13 @@ public final class Explainer {
                     id, Optional.empty(), Optional.empty(), true, List.copyOf(reasons)));
   }
 
-  private static String describeAbsence(DecisionId id) {
+  private static String describeAbsence(DecisionId id, DateRange coveredDates) {
     return "Nothing is recorded for home %s, %s and name %s, so it has no outcome yet. A launch through another client is not visible here."
         .formatted(
             Names.quote(id.home()),
-            id.isDateImplicit() ? "any retained date" : "date " + Instant.ofEpochSecond(id.date()),
+            id.isDateImplicit()
+                ? "any retained date from " + Instant.ofEpochSecond(coveredDates.first())
+                : "date " + Instant.ofEpochSecond(id.date()),
             Names.quote(id.name()));
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -89,6 +90,15 @@ public final class CommittedState {
   public @Nullable DecisionOutcome findOutcome(DecisionKey decision) {
     Decided decided = decisions.get(decision);
     return decided == null ? null : decided.outcome();
+  }
+
+  /** Lists the commits, other than compensations, that acquire a lease beyond {@code time}. */
+  public List<DecisionKey> listCommitsWithLeaseAfter(long time) {
+    return decisions.values().stream()
+        .filter(decided -> findLastLeaseEnd(decided) > time)
+        .map(Decided::decision)
+        .filter(decision -> !decision.getIsCompensation())
+        .toList();
   }
 
   public List<DecisionOutcome> listOutcomes() {
@@ -254,6 +264,7 @@ public final class CommittedState {
       recordOutcome(
           homeVoteReceipts.getOrDefault(outcome.getAttemptId(), receipt), decision, outcome);
     }
+    checkLastLeaseEnd(verdict);
   }
 
   /**
@@ -294,6 +305,7 @@ public final class CommittedState {
                 .setEpoch(homeReceipt.getEpoch())
                 .setSequence(homeReceipt.getSequence())
                 .setIsVoted(true);
+
         observeVerdict(
             homeReceipt,
             Verdict.newBuilder()
@@ -366,6 +378,29 @@ public final class CommittedState {
           part.getGroup());
     }
     return effects == null ? List.of() : effects;
+  }
+
+  private void checkLastLeaseEnd(Verdict verdict) {
+    Decided decided =
+        decisions.get(verdict.getDecision().toBuilder().setIsCompensation(false).build());
+    if (decided != null
+        && verdict.hasLastLeaseEnd()
+        && verdict.getLastLeaseEnd() != RetentionPolicy.UNKNOWN_LEASE_END) {
+      violations.check(
+          verdict.getLastLeaseEnd() == findLastLeaseEnd(decided),
+          Invariant.RETENTION,
+          "%s has last_lease_end=%d for %s",
+          verdict.getDecision(),
+          verdict.getLastLeaseEnd(),
+          decided.effects());
+    }
+  }
+
+  private static long findLastLeaseEnd(Decided decided) {
+    return decided.effects().values().stream()
+        .flatMap(List::stream)
+        .mapToLong(effect -> effect instanceof Effect.AcquireLease lease ? lease.end() : 0)
+        .reduce(0, Math::max);
   }
 
   private void observeApplied(Receipt receipt, Applied applied) {

@@ -23,6 +23,8 @@ public final class Violations {
     FENCE,
     /** P1 and P2: an honest replica never contradicts a vote that it signed. */
     VOTE_DISCIPLINE,
+    /** P2: a commit stays known until its last lease is past retention. */
+    RETENTION,
     /** P3: reads and consumers see exactly the committed effects. */
     VISIBILITY,
     /** P4: each resource's versions are a feasible serial history in timestamp order. */

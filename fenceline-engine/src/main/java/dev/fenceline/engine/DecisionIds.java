@@ -1,0 +1,53 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.CodedOutputStream;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.RowKey;
+
+/**
+ * Reads the fields of a decision id without parsing it. After the key space and the date, an id has
+ * a serialized {@code DecisionKey}: the home, the date unless it is 0, the name, and the flag of a
+ * compensation.
+ */
+final class DecisionIds {
+  private static final int HOME_OFFSET = 1 + Long.BYTES;
+  private static final byte NAME_KEY_PREFIX = KeySpace.NAMED_DECISION.createKey(0)[0];
+
+  private DecisionIds() {}
+
+  static long getDate(RowKey decisionId) {
+    return KeySpace.getNumber(decisionId.getBytes());
+  }
+
+  static boolean isCompensation(RowKey decisionId) {
+    return skipTextField(decisionId.getBytes(), findNameOffset(decisionId))
+        < decisionId.getBytes().length;
+  }
+
+  /** Returns the key of the primary row of the decision's home and name. */
+  static RowKey createNameKey(RowKey decisionId) {
+    byte[] id = decisionId.getBytes();
+    int homeLength = skipTextField(id, HOME_OFFSET) - HOME_OFFSET;
+    int nameOffset = findNameOffset(decisionId);
+    int nameLength = skipTextField(id, nameOffset) - nameOffset;
+    byte[] key = new byte[1 + homeLength + nameLength];
+    key[0] = NAME_KEY_PREFIX;
+    System.arraycopy(id, HOME_OFFSET, key, 1, homeLength);
+    System.arraycopy(id, nameOffset, key, 1 + homeLength, nameLength);
+    return new RowKey(key);
+  }
+
+  private static int findNameOffset(RowKey decisionId) {
+    long date = getDate(decisionId);
+    return skipTextField(decisionId.getBytes(), HOME_OFFSET)
+        + (date == 0 ? 0 : 1 + CodedOutputStream.computeInt64SizeNoTag(date));
+  }
+
+  /** Returns the end of the field at {@code offset}, whose length takes one or two bytes. */
+  private static int skipTextField(byte[] id, int offset) {
+    int lowByte = id[offset + 1];
+    return lowByte >= 0
+        ? offset + 2 + lowByte
+        : offset + 3 + (lowByte & 0x7f) + (id[offset + 2] << 7);
+  }
+}

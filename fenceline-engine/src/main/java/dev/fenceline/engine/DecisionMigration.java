@@ -1,0 +1,154 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.Outbox;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.config.RetentionPolicy;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionMigrationState;
+import dev.fenceline.protocol.wire.NamedDecisionRow;
+import dev.fenceline.protocol.wire.Result;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+
+/**
+ * After the switch to rules version 4, moves each earlier commit to {@link NamedDecisionRows} and
+ * copies its results. No group knows the other groups' leases of such a commit, so all keep it for
+ * the longest time. The migration goes by date, and pruning stays behind it.
+ */
+final class DecisionMigration {
+  static final int MAX_ROWS_PER_STEP = 256;
+  private static final int MAX_BLOCK_BYTES_PER_STEP = 8 << 20;
+
+  private final WriteBuffer rows;
+  private final DatedDecisionRows datedRows;
+  private final NamedDecisionRows namedRows;
+  private final AppliedCopies copies;
+  private final Retention retention;
+  private final DecisionMigrationState.Builder state;
+  private long blockByteCount;
+
+  DecisionMigration(
+      WriteBuffer rows,
+      DatedDecisionRows datedRows,
+      NamedDecisionRows namedRows,
+      AppliedCopies copies,
+      Retention retention,
+      DecisionMigrationState state) {
+    this.rows = rows;
+    this.datedRows = datedRows;
+    this.namedRows = namedRows;
+    this.copies = copies;
+    this.retention = retention;
+    this.state = state.toBuilder();
+  }
+
+  /** Must precede each block of rules version 4. */
+  void startBlock(long sequence, CommitOrder commitOrder) {
+    if (state.getFirstSequence() == 0) {
+      state
+          .setFirstSequence(sequence)
+          .setIsComplete(datedRows.isEmpty() && !commitOrder.mayHavePartlyAppliedCommit());
+    }
+  }
+
+  boolean isComplete() {
+    return state.getIsComplete();
+  }
+
+  /** Returns the first date that may have a commit left to move. */
+  long getNextDate() {
+    return isComplete() ? Long.MAX_VALUE : KeySpace.getNumber(getNextKey());
+  }
+
+  /** Returns the named row that the dated rows of a decision amount to, without storing it. */
+  NamedDecisionRow convertRows(RowKey decisionId) {
+    long date = DecisionIds.getDate(decisionId);
+    NamedDecisionRow.Builder row = NamedDecisionRow.newBuilder().setDate(date);
+    if (datedRows.hasDate(date)) {
+      DecisionKey.Builder key = DecisionIndex.parseDecision(decisionId).toBuilder();
+      row.setDecision(
+              datedRows.getRow(
+                  DecisionIndex.createDecisionId(key.setIsCompensation(false).build())))
+          .setCompensation(
+              datedRows.getRow(
+                  DecisionIndex.createDecisionId(key.setIsCompensation(true).build())));
+      if (DecisionIndex.isCommitted(DecisionIndex.parseRow(row.getDecision()))) {
+        row.setLastLeaseEnd(RetentionPolicy.UNKNOWN_LEASE_END);
+      }
+    }
+    return row.build();
+  }
+
+  /** Makes a later step copy the results of a commit that was partly applied at the switch. */
+  void onCommitApplied(Commit commit, byte[] datedRow) {
+    if (Outbox.getSequence(commit.appliedLocations.getLong(0)) < state.getFirstSequence()
+        && !retention.isPruned(DecisionIds.getDate(commit.decisionId))) {
+      // The decision's named row hides this one from every reader.
+      datedRows.putRow(commit.decisionId, datedRow);
+      if (Arrays.compareUnsigned(commit.decisionId.getBytes(), getNextKey()) < 0) {
+        state.setNextKey(ByteString.copyFrom(commit.decisionId.getBytes()));
+      }
+    }
+  }
+
+  /** Moves the commits among the next rows, and returns the cost for the {@link BlockBudget}. */
+  long executeStep(CommitOrder commitOrder) {
+    if (isComplete()) {
+      return 0;
+    }
+    byte[] endKey = KeySpace.DECISION.createKey(Long.MAX_VALUE);
+    NavigableMap<RowKey, byte[]> page = rows.readPage(getNextKey(), endKey, MAX_ROWS_PER_STEP + 1);
+    blockByteCount = 0;
+    for (int count = 0;
+        count < MAX_ROWS_PER_STEP && blockByteCount < MAX_BLOCK_BYTES_PER_STEP && !page.isEmpty();
+        count++) {
+      RowKey key = page.pollFirstEntry().getKey();
+      if (!DatedDecisionRows.isDeclineKey(key)) {
+        migrateDecision(key);
+      }
+    }
+    state
+        .setNextKey(ByteString.copyFrom(page.isEmpty() ? endKey : page.firstKey().getBytes()))
+        .setIsComplete(page.isEmpty() && !commitOrder.mayHavePartlyAppliedCommit());
+    return Math.max(blockByteCount, MAX_BLOCK_BYTES_PER_STEP);
+  }
+
+  DecisionMigrationState captureState() {
+    return state.build();
+  }
+
+  private byte[] getNextKey() {
+    return state.getNextKey().isEmpty()
+        ? KeySpace.DECISION.createKey(retention.getPrunedBeforeDate())
+        : state.getNextKey().toByteArray();
+  }
+
+  private void migrateDecision(RowKey decisionId) {
+    NamedDecisionRow row =
+        Objects.requireNonNullElseGet(namedRows.findRow(decisionId), () -> convertRows(decisionId));
+    long retentionDate = namedRows.computeRetentionDate(row);
+    if (retentionDate == row.getDate()) {
+      return;
+    }
+    namedRows.putRow(decisionId, row);
+    for (ByteString decision : List.of(row.getDecision(), row.getCompensation())) {
+      for (long location : DecisionIndex.parseRow(decision).getAppliedLocationsList()) {
+        Applied applied =
+            copies.findApplied(
+                row.getDate(), retentionDate, location, byteCount -> blockByteCount += byteCount);
+        if (applied != null) {
+          copies.putCopy(
+              retentionDate,
+              location,
+              Result.newBuilder().setApplied(applied).build().toByteArray());
+        }
+      }
+    }
+  }
+}
