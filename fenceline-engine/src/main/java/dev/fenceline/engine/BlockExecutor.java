@@ -155,6 +155,12 @@ final class BlockExecutor {
     if (!reads.isEmpty()) {
       answerReads(reads, results);
     }
+    if (state.rules.declaresRestoredReservations()) {
+      state
+          .restores
+          .declareReservations(state.reservations)
+          .ifPresent(result -> results.appendResult(result.toByteArray()));
+    }
     return results;
   }
 

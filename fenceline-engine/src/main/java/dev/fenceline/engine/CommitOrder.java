@@ -223,7 +223,7 @@ final class CommitOrder {
     visibleCommits.sort(BY_TIMESTAMP);
     for (Commit commit : visibleCommits) {
       byte[] result = commit.encodeResult(writer);
-      commit.lastLocation = Outbox.createLocation(sequence, results.addApplied(result));
+      commit.lastLocation = Outbox.createLocation(sequence, results.appendResult(result));
       decisions.copyAppliedIfNeeded(commit, result);
       commit.versions = null;
       commit.appliedLocations.add(commit.lastLocation);

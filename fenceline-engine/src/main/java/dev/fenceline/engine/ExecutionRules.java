@@ -285,6 +285,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
+  boolean declaresRestoredReservations() {
+    return version.isAtLeast(V4);
+  }
+
   boolean marksMissingPartsAfterResumption() {
     return version.isAtLeast(V3);
   }

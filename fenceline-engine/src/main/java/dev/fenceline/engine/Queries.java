@@ -1,5 +1,7 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.wire.GroupTimeQuery;
+import dev.fenceline.protocol.wire.GroupTimeAnswer;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
@@ -114,20 +116,29 @@ final class Queries {
               .addAllResources(
                   state.resources.listNames(query.getResourceList().getAfterResource()));
         }
-        case GROUP_TIME ->
-            answer
-                .getGroupTimeBuilder()
-                .setTimestamp(state.clock.getTimestamp())
-                .setRestartEpoch(Restores.getRestartEpoch(state.lastReceipt))
-                .setMaxRestoredTimestamp(
-                    state.restores.getMaxRestoredTimestamp(
-                        state.reservations, query.getGroupTime().getAllowsProvisionalBound()));
+        case GROUP_TIME -> answer.setGroupTime(readGroupTime(query.getGroupTime(), rules));
         case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
       }
     } catch (RefusalException exception) {
       answer.setRefusal(exception.getRefusal());
     }
     return answer.build();
+  }
+
+  private GroupTimeAnswer.Builder readGroupTime(GroupTimeQuery query, ExecutionRules rules) {
+    GroupTimeAnswer.Builder time =
+        GroupTimeAnswer.newBuilder()
+            .setTimestamp(state.clock.getTimestamp())
+            .setRestartEpoch(Restores.getRestartEpoch(state.lastReceipt))
+            .setMaxRestoredTimestamp(
+                state.restores.getMaxRestoredTimestamp(
+                    state.reservations, query.getAllowsProvisionalBound()));
+    if (rules.declaresRestoredReservations()
+        && query.getAllowsProvisionalBound()
+        && time.getRestartEpoch() > 0) {
+      time.setRestoredReservations(state.restores.describeReservations(state.reservations));
+    }
+    return time;
   }
 
   /** Answers a read whose result is part of a block, so that it must replay unchanged. */

@@ -1,5 +1,9 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.wire.RestoredReservations;
+import dev.fenceline.protocol.wire.Result;
+import java.util.stream.Stream;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
@@ -27,6 +31,8 @@ import java.util.stream.Collectors;
  * See docs/restore.md.
  */
 final class RestoreState {
+  private static final int MAX_DECLARED_RESERVATIONS = 8192;
+
   private final int group;
   private final List<Restore> restores;
   private final RestoreRow.Builder row;
@@ -75,7 +81,7 @@ final class RestoreState {
         restore.setKeptEpoch(lastReceipt.getEpoch());
       }
       updateProgress().clear().setKeptTimestamp(lastTimestamp);
-      row.clearMaxRestoredTimestamp();
+      row.clearMaxRestoredTimestamp().clearHasDeclaredReservations();
     }
     if (restores.size() == Restores.MAX_RESTORES_PER_RECEIPT) {
       restores.removeFirst();
@@ -165,9 +171,7 @@ final class RestoreState {
    */
   long getMaxRestoredTimestamp(Reservations reservations, boolean allowsProvisionalBound) {
     boolean isUnbounded =
-        reservations.listAttempts().stream()
-            .takeWhile(this::precedesResumption)
-            .filter(ReservedAttempt::hasReservedPart)
+        selectRestoredAttempts(reservations)
             .anyMatch(reserved -> !allowsProvisionalBound || !reserved.hasTimestampLimit());
     return isUnbounded ? 0 : row.getMaxRestoredTimestamp();
   }
@@ -212,6 +216,37 @@ final class RestoreState {
       row.setMaxRestoredTimestamp(commitTimestamp);
       isRowChanged = true;
     }
+  }
+
+  /** Returns, once for each resumption, the result that names the unsettled reservations. */
+  Optional<Result> declareReservations(Reservations reservations) {
+    if (restores.isEmpty() || isSuspended || row.getHasDeclaredReservations()) {
+      return Optional.empty();
+    }
+    row.setHasDeclaredReservations(true);
+    isRowChanged = true;
+    Result.Builder result = Result.newBuilder();
+    result.getRestoreBuilder().setRestoredReservations(describeReservations(reservations));
+    return Optional.of(result.build());
+  }
+
+  RestoredReservations describeReservations(Reservations reservations) {
+    List<Long> fingerprints =
+        selectRestoredAttempts(reservations)
+            .map(reserved -> Restores.computeFingerprint(reserved.attempt().attempt().getDecision()))
+            .distinct()
+            .limit(MAX_DECLARED_RESERVATIONS + 1)
+            .sorted()
+            .toList();
+    return fingerprints.size() > MAX_DECLARED_RESERVATIONS
+        ? RestoredReservations.newBuilder().setIsOverflowed(true).build()
+        : RestoredReservations.newBuilder().addAllDecisionFingerprints(fingerprints).build();
+  }
+
+  private Stream<ReservedAttempt> selectRestoredAttempts(Reservations reservations) {
+    return reservations.listAttempts().stream()
+        .takeWhile(this::precedesResumption)
+        .filter(ReservedAttempt::hasReservedPart);
   }
 
   private boolean precedesResumption(ReservedAttempt reserved) {

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * The results of the block under execution: one reply for each request, the verdicts that forwarded
- * votes complete, and then the applied effects. It hashes each result on arrival, while the result
+ * votes complete, the applied effects, and then any declaration of restored reservations. It hashes each result on arrival, while the result
  * is in the processor's cache.
  */
 final class ResultList {
@@ -38,13 +38,13 @@ final class ResultList {
   }
 
   /** Returns the index of the added result. */
-  int addApplied(byte[] applied) {
+  int appendResult(byte[] result) {
     int index = results.size();
     if (leafHashes.length == index * Digests.SIZE) {
       leafHashes = Arrays.copyOf(leafHashes, 2 * (index + 1) * Digests.SIZE);
     }
-    results.add(UnsafeByteOperations.unsafeWrap(applied));
-    MerkleTree.hashLeaf(applied, leafHashes, index);
+    results.add(UnsafeByteOperations.unsafeWrap(result));
+    MerkleTree.hashLeaf(result, leafHashes, index);
     return index;
   }
 

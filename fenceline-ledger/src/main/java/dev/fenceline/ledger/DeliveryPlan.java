@@ -1,5 +1,13 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.ledger.state.RestoredCommits;
+import dev.fenceline.client.stream.AppliedCursor;
+import java.util.stream.Stream;
+import java.util.Optional;
+import dev.fenceline.protocol.wire.RestoredReservations;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.stream.StreamBlock;
@@ -23,12 +31,14 @@ final class DeliveryPlan {
    * What holds for consecutive blocks.
    *
    * @param maxSkippedTimestamp commands with at most this commit timestamp do not run
+   * @param skippedDecisions the restored reservations above it whose commands do not run either
    */
-  record CommandRule(UnverifiedRestore restore, long maxSkippedTimestamp) {}
+  record CommandRule(
+      UnverifiedRestore restore, long maxSkippedTimestamp, List<DecisionKey> skippedDecisions) {}
 
   record Step(CommandRule rule, List<DeliveredBlock> blocks) {}
 
-  /** A delivery has a command that may have run, and the operator has not chosen a policy. */
+  /** The shard cannot tell whether to run a command, and the operator has not chosen. */
   static final class UncertainCommandException extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -46,30 +56,59 @@ final class DeliveryPlan {
     UnverifiedRestore restore = state.getUnverifiedRestore();
     List<Step> steps = new ArrayList<>();
     for (DeliveredBlock delivered : delivery.blocks()) {
-      StreamBlock block = ((VerifiedBlock) delivered).block();
-      restore = raiseTimestamps(updateRestore(state, group, restore, block), block.receipt());
-      CommandPolicy policy = recoveries.getPolicy(restore);
-      long maxTimestamp = Recoveries.getMaxTimestamp(restore);
-      long maxSkippedTimestamp = restore.getMaxSkippedTimestamp();
-      if (recoveries.skipsCommandsAt(block.receipt())) {
-        maxSkippedTimestamp = Long.MAX_VALUE;
-      } else if (policy == CommandPolicy.SKIP) {
-        maxSkippedTimestamp = maxTimestamp;
-      } else if (policy == CommandPolicy.UNDECIDED && hasCommand(delivered, maxTimestamp)) {
-        throw new UncertainCommandException(
-            "group=%d was restored while this shard was stopped, so nothing shows whether its data is outdated, and a command of sequence=%d may have run. Stop the shard, and run `fenceline external recover --directory D --index I --group %1$d --through-sequence %d` with `--commands execute` if the shard still has the data on which it last ran, or else with `--commands skip`"
-                .formatted(
-                    group,
-                    delivered.getSequence(),
-                    Math.max(1, delivery.blocks().getFirst().getSequence() - 1)));
-      }
-      var rule = new CommandRule(restore, maxSkippedTimestamp);
+      var block = (VerifiedBlock) delivered;
+      restore = updateRestore(state, group, restore, block.block());
+      checkCommands(state, restore, delivery, block);
+      CommandRule rule = createRule(recoveries, restore, block);
       if (steps.isEmpty() || !steps.getLast().rule().equals(rule)) {
         steps.add(new Step(rule, new ArrayList<>()));
       }
       steps.getLast().blocks().add(delivered);
     }
     return steps;
+  }
+
+  private static CommandRule createRule(
+      Recoveries recoveries, UnverifiedRestore restore, VerifiedBlock block) {
+    if (recoveries.skipsCommandsAt(block.block().receipt())) {
+      return new CommandRule(restore, Long.MAX_VALUE, List.of());
+    }
+    RestoredCommits skipped =
+        recoveries.getPolicy(restore) == CommandPolicy.SKIP
+            ? RestoredCommits.ofRestore(restore)
+            : RestoredCommits.ofEarlierSkip(restore);
+    List<DecisionKey> skippedDecisions =
+        skipped.maxReservedTimestamp() <= skipped.maxTimestamp()
+            ? List.of()
+            : parseBranches(block)
+                .filter(applied -> applied.getCommitTimestamp() > skipped.maxTimestamp())
+                .filter(skipped::containsCommit)
+                .map(Applied::getDecision)
+                .toList();
+    return new CommandRule(restore, skipped.maxTimestamp(), skippedDecisions);
+  }
+
+  /** Throws if {@code block} has a command that needs a choice of the operator. */
+  private static void checkCommands(
+      GroupState state, UnverifiedRestore restore, Delivery delivery, VerifiedBlock block)
+      throws UncertainCommandException {
+    Recoveries recoveries = state.getRecoveries();
+    boolean mayLackOutage =
+        restore.getNeedsOutageConfirmation() && !recoveries.coversRestore(restore);
+    if (!mayLackOutage && recoveries.getPolicy(restore) != CommandPolicy.UNDECIDED) {
+      return;
+    }
+    RestoredCommits restored = RestoredCommits.ofRestore(restore);
+    if (parseBranches(block)
+        .filter(applied -> mayLackOutage || restored.containsCommit(applied))
+        .anyMatch(DeliveryPlan::hasCommand)) {
+      throw new UncertainCommandException(
+          "group=%d was restored while this shard was stopped or recovering, so nothing shows whether its data is outdated. A command of sequence=%d may have run, or its resource may have been set down. Stop the shard, and run `fenceline external recover --directory D --index I --group %1$d --through-sequence %d` with `--commands execute` if the shard still has the data on which it last ran. Otherwise use `--commands skip`, and correct the outages that `external status` lists with `--set-down` and `--set-up`"
+              .formatted(
+                  delivery.position().getGroup(),
+                  block.getSequence(),
+                  Math.max(1, delivery.blocks().getFirst().getSequence() - 1)));
+    }
   }
 
   private static UnverifiedRestore updateRestore(
@@ -91,22 +130,64 @@ final class DeliveryPlan {
             && updated.getResumeTimestamp() == 0
             && restartEpoch >= updated.getRestartEpoch()
             && !receipt.getIsSuspended();
-    return isResumed
-        ? updated.toBuilder().setResumeTimestamp(readResumeTimestamp(block)).build()
-        : updated;
+    if (isResumed) {
+      updated =
+          updated.toBuilder()
+              .setResumeTimestamp(readResumeTimestamp(block))
+              .setNeedsOutageConfirmation(findReservations(block).isPresent())
+              .build();
+    }
+    return addReservations(raiseTimestamps(updated, receipt), block);
   }
 
-  /** Extends each bound that {@code restore} has to the backup's reservations in this block. */
+  /** Covers the backup's reservations that this block commits. */
   private static UnverifiedRestore raiseTimestamps(UnverifiedRestore restore, Receipt receipt) {
     long timestamp = receipt.getUnboundedCommitTimestamp();
     if (timestamp == 0) {
       return restore;
     }
-    LongUnaryOperator raiseBound = bound -> bound == 0 ? 0 : Math.max(bound, timestamp);
-    return restore.toBuilder()
-        .setResumeTimestamp(raiseBound.applyAsLong(restore.getResumeTimestamp()))
-        .setMaxSkippedTimestamp(raiseBound.applyAsLong(restore.getMaxSkippedTimestamp()))
-        .build();
+    UnverifiedRestore.Builder raised = restore.toBuilder();
+    if (lacksReservations(restore)) {
+      raised.setResumeTimestamp(Math.max(restore.getResumeTimestamp(), timestamp));
+    }
+    if (lacksSkippedReservations(restore)) {
+      raised.setMaxSkippedTimestamp(Math.max(restore.getMaxSkippedTimestamp(), timestamp));
+    }
+    if (restore.hasReservations() || restore.hasSkippedReservations()) {
+      raised.setMaxReservedTimestamp(Math.max(restore.getMaxReservedTimestamp(), timestamp));
+    }
+    return raised.build();
+  }
+
+  /** Makes each bound final once a block declares the reservations that can exceed it. */
+  private static UnverifiedRestore addReservations(UnverifiedRestore restore, StreamBlock block) {
+    if (!lacksReservations(restore) && !lacksSkippedReservations(restore)) {
+      return restore;
+    }
+    UnverifiedRestore.Builder updated = restore.toBuilder();
+    Optional<RestoredReservations> reservations = findReservations(block);
+    if (lacksReservations(restore)) {
+      reservations.ifPresent(updated::setReservations);
+    }
+    if (lacksSkippedReservations(restore)) {
+      reservations.ifPresent(updated::setSkippedReservations);
+    }
+    return updated.build();
+  }
+
+  private static boolean lacksReservations(UnverifiedRestore restore) {
+    return restore.getResumeTimestamp() > 0 && !restore.hasReservations();
+  }
+
+  private static boolean lacksSkippedReservations(UnverifiedRestore restore) {
+    return restore.getMaxSkippedTimestamp() > 0 && !restore.hasSkippedReservations();
+  }
+
+  private static Optional<RestoredReservations> findReservations(StreamBlock block) {
+    return parseRestoreAnswers(block)
+        .filter(RestoreAnswer::hasRestoredReservations)
+        .map(RestoreAnswer::getRestoredReservations)
+        .findFirst();
   }
 
   /**
@@ -114,18 +195,29 @@ final class DeliveryPlan {
    * until the first later block declares the timestamp in its receipt.
    */
   private static long readResumeTimestamp(StreamBlock block) {
-    return block.results().stream()
-        .filter(result -> StreamBlock.getKind(result) == Result.KindCase.RESTORE)
-        .mapToLong(result -> StreamBlock.parseResult(result).getRestore().getResumeTimestamp())
+    return parseRestoreAnswers(block)
+        .mapToLong(RestoreAnswer::getResumeTimestamp)
         .filter(timestamp -> timestamp > 0)
         .max()
         .orElse(block.receipt().getUnboundedCommitTimestamp());
   }
 
-  private static boolean hasCommand(DeliveredBlock block, long maxTimestamp) {
-    return block.listBranches().stream()
-        .filter(branch -> branch.commitTimestamp() <= maxTimestamp)
-        .flatMap(branch -> branch.effects().stream())
+  private static Stream<RestoreAnswer> parseRestoreAnswers(StreamBlock block) {
+    return block.results().stream()
+        .filter(result -> StreamBlock.getKind(result) == Result.KindCase.RESTORE)
+        .map(result -> StreamBlock.parseResult(result).getRestore());
+  }
+
+  /** Omits the branches that the shard applied before a restore. */
+  private static Stream<Applied> parseBranches(VerifiedBlock delivered) {
+    return delivered.block().results().stream()
+        .skip(delivered.getRepeatedResultCount())
+        .filter(result -> StreamBlock.getKind(result) == Result.KindCase.APPLIED)
+        .map(result -> StreamBlock.parseResult(result).getApplied());
+  }
+
+  private static boolean hasCommand(Applied applied) {
+    return AppliedCursor.decodeBranch(applied).effects().stream()
         .anyMatch(effect -> effect.effect() instanceof Effect.ExternalCommand);
   }
 }

@@ -168,23 +168,60 @@ public final class GroupLedger implements Closeable {
   /**
    * Notes the history in which this process first compared its position with the group's
    * acknowledgements. A restore since the position has discarded some of them.
+   *
+   * @throws DeliveryPlan.UncertainCommandException if the last recovery was for another history
    */
   void onPositionVerified(long restartEpoch) throws IOException {
-    UnverifiedRestore previous = state.getUnverifiedRestore();
-    if (restartEpoch > state.getPosition(group).getEpoch()
-        && restartEpoch > previous.getRestartEpoch()) {
-      boolean isSkipping = state.getRecoveries().getPolicy(previous) == CommandPolicy.SKIP;
-      // An unfinished skip may cover an earlier restore that no process has noted.
-      boolean hasUnfinishedSkip = state.getRecoveries().getSkipEndSequence() > 0;
-      UnverifiedRestore.Builder restore =
-          UnverifiedRestore.newBuilder()
-              .setRestartEpoch(restartEpoch)
-              .setSkipsCommands(
-                  hasUnfinishedSkip || (isSkipping && previous.getResumeTimestamp() == 0))
-              .setMaxSkippedTimestamp(
-                  isSkipping ? previous.getResumeTimestamp() : previous.getMaxSkippedTimestamp());
-      appendEntry(createStepEntry().setUnverifiedRestore(restore));
+    if (isRestoreAbandoned(restartEpoch)) {
+      throw new DeliveryPlan.UncertainCommandException(
+          "the last `external recover` was for the restore of group=%d with restart_epoch=%d, which was not accepted, so its choice does not apply to the running history. Stop the shard, and repeat `fenceline external recover --directory D --index I --group %1$d` with the same `--commands`"
+              .formatted(group, state.getUnverifiedRestore().getRestartEpoch()));
     }
+    recordRestore(restartEpoch);
+  }
+
+  /** Returns whether the group runs a history from before the restore that the journal expects. */
+  boolean isRestoreAbandoned(long restartEpoch) {
+    return restartEpoch < state.getUnverifiedRestore().getRestartEpoch();
+  }
+
+  /** Records a restore that the position precedes, unless the journal already has it. */
+  void recordRestore(long restartEpoch) throws IOException {
+    UnverifiedRestore previous = state.getUnverifiedRestore();
+    if (restartEpoch <= state.getPosition(group).getEpoch()
+        || restartEpoch <= previous.getRestartEpoch()) {
+      return;
+    }
+    boolean isSkipping = state.getRecoveries().getPolicy(previous) == CommandPolicy.SKIP;
+    // An unfinished skip may cover an earlier restore that no process has noted.
+    boolean hasUnfinishedSkip = state.getRecoveries().getSkipEndSequence() > 0;
+    UnverifiedRestore.Builder restore =
+        copyEarlierSkip(previous)
+            .setRestartEpoch(restartEpoch)
+            .setSkipsCommands(
+                hasUnfinishedSkip || (isSkipping && previous.getResumeTimestamp() == 0));
+    if (isSkipping) {
+      restore.setMaxSkippedTimestamp(previous.getResumeTimestamp()).clearSkippedReservations();
+      if (previous.hasReservations()) {
+        restore.setSkippedReservations(previous.getReservations());
+      }
+    }
+    appendEntry(createStepEntry().setUnverifiedRestore(restore));
+  }
+
+  void removeAbandonedRestore() throws IOException {
+    appendEntry(
+        createStepEntry().setUnverifiedRestore(copyEarlierSkip(state.getUnverifiedRestore())));
+  }
+
+  /** Keeps the fields that outlast {@code restore}. */
+  private static UnverifiedRestore.Builder copyEarlierSkip(UnverifiedRestore restore) {
+    return restore.toBuilder()
+        .clearRestartEpoch()
+        .clearResumeTimestamp()
+        .clearSkipsCommands()
+        .clearReservations()
+        .clearNeedsOutageConfirmation();
   }
 
   /** Counts the commands through {@code sequence} as executed. */
@@ -246,7 +283,7 @@ public final class GroupLedger implements Closeable {
     if (step.rule().maxSkippedTimestamp() == Long.MAX_VALUE) {
       entry.setAreCommandsSkipped(true);
     } else {
-      entry.setMaxSkippedTimestamp(step.rule().maxSkippedTimestamp());
+      entry.setMaxSkippedTimestamp(step.rule().maxSkippedTimestamp()).addAllSkippedDecisions(step.rule().skippedDecisions());
     }
     for (DeliveredBlock block : step.blocks()) {
       BlockResults results = BlockResults.parseFrom(block.encodeBlock());

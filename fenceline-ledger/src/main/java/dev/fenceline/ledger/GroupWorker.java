@@ -284,7 +284,11 @@ final class GroupWorker {
   private void onPositionVerified(long restartEpoch) throws IOException {
     if (!isVerified) {
       isVerified = true;
-      ledger.onPositionVerified(restartEpoch);
+      try {
+        ledger.onPositionVerified(restartEpoch);
+      } catch (DeliveryPlan.UncertainCommandException exception) {
+        stopDelivery(String.valueOf(exception.getMessage()));
+      }
     }
   }
 

@@ -1,5 +1,11 @@
 package dev.fenceline.ledger;
 
+import org.jspecify.annotations.Nullable;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Receipt;
+import java.util.stream.Stream;
+import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.state.Recoveries;
@@ -71,86 +77,112 @@ public final class LedgerDirectory {
     return true;
   }
 
-  /** Recovers {@code group} through its current head. */
-  public long recoverGroup(int group, LedgerRecovery recovery, boolean keepsIntactPrefix)
-      throws IOException {
-    return recoverGroup(group, recovery, keepsIntactPrefix, false);
-  }
+  /**
+   * The operator's choices for one group.
+   *
+   * @param head the group's last receipt, or null if the recovery has not asked the group
+   * @param keepsIntactPrefix whether to keep the entries before the first damage
+   * @param outageChanges corrections of the kept outages
+   */
+  public record RecoveryRequest(
+      boolean skipsCommands,
+      long throughSequence,
+      @Nullable Receipt head,
+      boolean keepsIntactPrefix,
+      List<Outage> outageChanges) {}
 
   /**
-   * Replaces a stopped shard's journal of {@code group} by one that ends with {@code recovery}, and
-   * returns the last block in it. The previous directory stays under a new name.
+   * Replaces a stopped shard's journal of {@code group} by one that ends with the recovery, and
+   * returns its status. The previous directory stays under a new name.
    *
-   * @param keepsIntactPrefix whether to keep the entries before the first damage
-   * @param isHeadLowered whether {@code recovery} ends at a sequence that the operator has chosen
-   * @throws IOException if {@code recovery} would execute the commands of an unfinished skip
+   * @throws IOException if {@code request} would execute the commands of an unfinished skip
    */
-  public long recoverGroup(
-      int group, LedgerRecovery recovery, boolean keepsIntactPrefix, boolean isHeadLowered)
-      throws IOException {
+  public LedgerStatus recoverGroup(int group, RecoveryRequest request) throws IOException {
     createRoot();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
-    long keptSequence;
+    LedgerStatus status;
     try {
-      keptSequence = writeRecovery(group, replacement, recovery, keepsIntactPrefix, isHeadLowered);
+      status = writeRecovery(group, replacement, request);
     } catch (IOException exception) {
       deleteGroupDirectory(replacement);
       throw exception;
     }
     replaceDirectory(directory, replacement);
-    return keptSequence;
+    return status;
   }
 
-  /** Creates the recovered journal in {@code replacement}, and returns its last block. */
-  private long writeRecovery(
-      int group,
-      Path replacement,
-      LedgerRecovery recovery,
-      boolean keepsIntactPrefix,
-      boolean isHeadLowered)
+  /** Creates the recovered journal in {@code replacement}. */
+  private LedgerStatus writeRecovery(int group, Path replacement, RecoveryRequest request)
       throws IOException {
     Path directory = getGroupDirectory(group);
     boolean isCopyComplete = false;
-    if (keepsIntactPrefix) {
+    if (request.keepsIntactPrefix()) {
       isCopyComplete = Journal.copyIntactPrefix(directory, replacement);
     } else {
       Journal.format(replacement);
     }
-    long keptSequence;
-    long overriddenSkipSequence;
     try (GroupLedger ledger = openOffline(replacement, group)) {
       ledger.setAssignment(GroupAssignments.getAssignment(config, principal, group));
-      Recoveries previous = ledger.getDurableState().getRecoveries();
-      boolean coversSkip =
-          recovery.getSkipsCommands()
-              && (!isHeadLowered || recovery.getThroughSequence() >= previous.getSkipEndSequence());
-      overriddenSkipSequence = coversSkip ? 0 : previous.getSkipEndSequence();
-      boolean hasLostEntries = !isCopyComplete || previous.hasLostEntries();
-      ledger.addRecovery(recovery.toBuilder().setHasLostEntries(hasLostEntries).build());
-      keptSequence = ledger.getDurableState().getPosition(group).getSequence();
+      GroupState state = ledger.getDurableState();
+      Receipt head = request.head();
+      boolean isRestoreAbandoned =
+          head != null && ledger.isRestoreAbandoned(Restores.getRestartEpoch(head));
+      checkUnfinishedSkip(directory, state, request, isRestoreAbandoned);
+      ledger.addRecovery(
+          LedgerRecovery.newBuilder()
+              .setSkipsCommands(request.skipsCommands())
+              .setThroughSequence(request.throughSequence())
+              .setEndEpoch(head == null ? 0 : head.getEpoch() + 1)
+              .setHasLostEntries(!isCopyComplete || state.getRecoveries().hasLostEntries())
+              .build());
+      if (isRestoreAbandoned) {
+        ledger.removeAbandonedRestore();
+      }
+      if (head != null && head.getIsSuspended()) {
+        // The shard then delivers no history from before this restore.
+        ledger.recordRestore(Restores.getRestartEpoch(head));
+      }
+      for (Outage outage : request.outageChanges()) {
+        ledger.setOutage(outage);
+      }
+      return ledger.getDurableState().getStatus();
     }
-    if (overriddenSkipSequence > 0) {
+  }
+
+  /** The sequences of an abandoned restore say nothing about the running history. */
+  private static void checkUnfinishedSkip(
+      Path directory, GroupState state, RecoveryRequest request, boolean isRestoreAbandoned)
+      throws IOException {
+    Recoveries previous = state.getRecoveries();
+    long minSequence =
+        isRestoreAbandoned
+            ? previous.getSkipEndSequenceBefore(state.getUnverifiedRestore().getRestartEpoch())
+            : previous.getSkipEndSequence();
+    Receipt head = request.head();
+    boolean coversSkip =
+        request.skipsCommands()
+            && head != null
+            && request.throughSequence() >= Math.min(minSequence, head.getSequence());
+    if (previous.getSkipEndSequence() > 0 && !coversSkip) {
       throw new IOException(
           "%s has an unfinished `--commands skip` through sequence=%d, so it lacks commands that may have run, and is unchanged. Use `--commands skip` again, without `--through-sequence`. If that skip was a mistake, first put back the directory that it renamed to %s.replaced-TIME, or add `--rebuild` if there is none"
-              .formatted(directory, overriddenSkipSequence, directory.getFileName()));
+              .formatted(directory, previous.getSkipEndSequence(), directory.getFileName()));
     }
-    return keptSequence;
   }
 
   /**
-   * Replaces a stopped shard's data of one group by {@code copy}, and returns the outages that it
-   * has kept. The previous directory stays under a new name.
+   * Replaces a stopped shard's data of one group by {@code copy}, and returns its outages: those
+   * that it has kept, after {@code outageChanges}. The previous directory stays under a new name.
    */
-  public List<Outage> installCopy(StateCopy copy) throws IOException {
+  public List<Outage> installCopy(StateCopier.Copy copy, List<Outage> outageChanges) throws IOException {
     createRoot();
-    int group = copy.position().getGroup();
+    int group = copy.state().position().getGroup();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
     GroupState state =
         GroupState.fromCopy(copy, GroupAssignments.getAssignment(config, principal, group));
-    List<Outage> outages = readOutages(group);
-    outages.forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
+    Stream.concat(readOutages(group).stream(), outageChanges.stream()).forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
     try {
       Journal.formatAfter(replacement, state);
       new SnapshotFile(replacement).writeState(state, List.of());
@@ -159,7 +191,7 @@ public final class LedgerDirectory {
       throw exception;
     }
     replaceDirectory(directory, replacement);
-    return outages;
+    return state.getStatus().getOutagesList();
   }
 
   /** Returns those of the journal's intact prefix, unless another shard has had the group since. */

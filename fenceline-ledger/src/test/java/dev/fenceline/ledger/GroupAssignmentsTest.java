@@ -1,5 +1,6 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -217,7 +218,7 @@ final class GroupAssignmentsTest {
 
   private void recoverGroup(Principal shard) throws IOException {
     new LedgerDirectory(directory, shard)
-        .recoverGroup(0, LedgerRecovery.getDefaultInstance(), true);
+        .recoverGroup(0, new RecoveryRequest(false, 0, null, true, List.of()));
   }
 
   private void openGroup(Principal shard) throws IOException {

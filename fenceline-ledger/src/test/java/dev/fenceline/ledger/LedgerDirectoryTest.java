@@ -1,5 +1,9 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.client.stream.StateCopier;
+import java.util.Optional;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +30,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class LedgerDirectoryTest {
   private static final LedgerRecovery RECOVERY =
       LedgerRecovery.newBuilder().setThroughSequence(9).setEndEpoch(1).build();
+
+  private static final StateCopier.Copy COPY =
+      new StateCopier.Copy(new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0, 0), Optional.empty());
+  private static final long RESTART_EPOCH = 1_000;
 
   private LedgerDirectory ledgerDirectory;
   private Path groupDirectory;
@@ -65,14 +73,14 @@ final class LedgerDirectoryTest {
   @Test
   void marksARecoveryThatSupersedesAnUnfinishedOneOfAnEarlierRelease() throws IOException {
     ledgerDirectory.recoverGroup(
-        0, LedgerRecovery.newBuilder().setThroughSequence(9).build(), true);
+        0, new RecoveryRequest(false, 9, null, true, List.of()));
     assertThat(recoverGroup(true).getHasLostEntries()).isTrue();
   }
 
   @Test
   void refusesToExecuteTheCommandsOfAnUnfinishedSkip() throws IOException {
     LedgerRecovery skip = RECOVERY.toBuilder().setSkipsCommands(true).build();
-    ledgerDirectory.recoverGroup(0, skip, true);
+    skipCommands(9, createHead(9));
     String[] fileNames = groupDirectory.resolve("..").toFile().list();
 
     assertThatThrownBy(() -> recoverGroup(true))
@@ -80,21 +88,19 @@ final class LedgerDirectoryTest {
     assertThat(readLastRecovery()).isEqualTo(skip);
     assertThat(groupDirectory.resolve("..").toFile().list()).containsExactlyInAnyOrder(fileNames);
 
-    ledgerDirectory.recoverGroup(0, skip, true);
+    skipCommands(9, createHead(9));
     assertThat(recoverGroup(false).getSkipsCommands()).isFalse();
   }
 
   @Test
   void refusesToShortenAnUnfinishedSkip() throws IOException {
-    LedgerRecovery skip = RECOVERY.toBuilder().setSkipsCommands(true).build();
-    LedgerRecovery shorter = skip.toBuilder().setThroughSequence(8).build();
-    ledgerDirectory.recoverGroup(0, skip, true);
+    skipCommands(9, createHead(9));
 
-    assertThatThrownBy(() -> ledgerDirectory.recoverGroup(0, shorter, true, true))
+    assertThatThrownBy(() -> skipCommands(8, createHead(12)))
         .hasMessageContaining("unfinished `--commands skip` through sequence=9");
-    ledgerDirectory.recoverGroup(0, skip, true, true);
+    skipCommands(9, createHead(12));
     // The head of a restored group can be lower.
-    ledgerDirectory.recoverGroup(0, shorter, true, false);
+    skipCommands(8, createHead(8));
   }
 
   @Test
@@ -108,14 +114,69 @@ final class LedgerDirectoryTest {
     try (GroupLedger ledger = openLedger()) {
       ledger.setOutage(outage);
     }
-    ledgerDirectory.installCopy(new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0, 0));
+    ledgerDirectory.installCopy(COPY, List.of());
     try (GroupLedger ledger = openLedger()) {
       assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(outage);
     }
   }
 
+  @Test
+  void appliesOutageChangesInARecoveryAndInACopy() throws IOException {
+    Outage crane = Outage.newBuilder().setResource("T01/quay/crane").setIsDown(true).build();
+    Outage gate = crane.toBuilder().setResource("T01/quay/gate").build();
+    ledgerDirectory.recoverGroup(
+        0, new RecoveryRequest(true, 9, createHead(9).build(), true, List.of(crane)));
+    try (GroupLedger ledger = openLedger()) {
+      assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(crane);
+    }
+    ledgerDirectory.installCopy(COPY, List.of(gate, crane.toBuilder().clearIsDown().build()));
+    try (GroupLedger ledger = openLedger()) {
+      assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(gate);
+    }
+  }
+
+  @Test
+  void appliesASkipDuringASuspensionOnlyToThatRestoreOrALaterOne() throws IOException {
+    skipCommands(9, createSuspendedHead(9));
+    try (GroupLedger ledger = openLedger()) {
+      assertThatThrownBy(() -> ledger.onPositionVerified(0))
+          .hasMessageStartingWith("COMMANDS_UNCERTAIN");
+      ledger.onPositionVerified(RESTART_EPOCH);
+      ledger.onPositionVerified(RESTART_EPOCH + 1);
+    }
+  }
+
+  @Test
+  void shortensTheSkipOfAnAbandonedRestoreButNotAnEarlierOne() throws IOException {
+    skipCommands(4, createHead(4));
+    skipCommands(9, createSuspendedHead(9));
+
+    assertThatThrownBy(() -> recoverGroup(true)).hasMessageContaining("unfinished");
+    assertThatThrownBy(() -> skipCommands(3, createHead(12))).hasMessageContaining("unfinished");
+    skipCommands(4, createHead(12));
+    try (GroupLedger ledger = openLedger()) {
+      ledger.onPositionVerified(0);
+      assertThat(ledger.getDurableState().getRecoveries().getSkipEndSequence()).isEqualTo(4);
+    }
+  }
+
+  private void skipCommands(long throughSequence, Receipt.Builder head) throws IOException {
+    ledgerDirectory.recoverGroup(
+        0, new RecoveryRequest(true, throughSequence, head.build(), true, List.of()));
+  }
+
+  private static Receipt.Builder createHead(long sequence) {
+    return Receipt.newBuilder().setSequence(sequence);
+  }
+
+  private static Receipt.Builder createSuspendedHead(long sequence) {
+    Receipt.Builder head = createHead(sequence).setEpoch(RESTART_EPOCH).setIsSuspended(true);
+    head.addRestoresBuilder().setRestartEpoch(RESTART_EPOCH);
+    return head;
+  }
+
   private LedgerRecovery recoverGroup(boolean keepsIntactPrefix) throws IOException {
-    ledgerDirectory.recoverGroup(0, RECOVERY, keepsIntactPrefix);
+    ledgerDirectory.recoverGroup(0, new RecoveryRequest(false, 9, createHead(9).build(), keepsIntactPrefix, List.of()));
     return readLastRecovery();
   }
 

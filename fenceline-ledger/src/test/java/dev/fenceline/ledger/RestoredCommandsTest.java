@@ -1,5 +1,11 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.protocol.wire.RestoredReservations;
+import java.util.Optional;
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_EXECUTED;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_PENDING;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_UNKNOWN;
@@ -51,6 +57,7 @@ final class RestoredCommandsTest {
   private static final String CRANE = "T01/quay/crane";
   private static final DecisionKey DECISION =
       DecisionKey.newBuilder().setHome("T01/quay").setName("lift").build();
+  private static final DecisionKey OTHER_DECISION = DECISION.toBuilder().setName("open").build();
   private static final long RESTART_EPOCH = 1_000;
   private static final List<DeliveredBlock> BLOCKS =
       List.of(
@@ -67,6 +74,15 @@ final class RestoredCommandsTest {
           BLOCKS.get(1),
           createBlock(createRestoredReceipt(3), createResumption(2)),
           createBlock(createRestoredReceipt(4).setUnboundedCommitTimestamp(3), createCommand(3)),
+          BLOCKS.get(4));
+
+  /** The same under rules version 4, whose resumption names the decision of command 3. */
+  private static final List<DeliveredBlock> DECLARED_BLOCKS =
+      List.of(
+          BLOCKS.get(0),
+          BLOCKS.get(1),
+          createBlock(createRestoredReceipt(3), createResumption(2), declareReservations(DECISION)),
+          UNBOUNDED_BLOCKS.get(3),
           BLOCKS.get(4));
 
   private Path directory;
@@ -126,11 +142,14 @@ final class RestoredCommandsTest {
 
   /** The original history has 1 block during the recovery, and the suspended group has 2. */
   @Test
-  @ExpectedToFail(
-      value = "No receipt of the original history shows whether its block preceded the recovery",
-      withExceptions = AssertionError.class)
   void runsANewCommandOfTheOriginalHistoryAfterASkipDuringASuspension() throws IOException {
     addRecovery(2, RESTART_EPOCH, true);
+    ledger.recordRestore(RESTART_EPOCH);
+    assertThatThrownBy(() -> ledger.onPositionVerified(0))
+        .hasMessageStartingWith("COMMANDS_UNCERTAIN");
+
+    addRecovery(1, 0, true);
+    ledger.removeAbandonedRestore();
     ledger.onPositionVerified(0);
     applyBlocks(
         List.of(
@@ -139,9 +158,6 @@ final class RestoredCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The restore has discarded the acknowledgement that would reveal the copy",
-      withExceptions = AssertionError.class)
   void executesNoCommandFromACopyThatPrecedesAnOutageAndARestore() throws IOException {
     Path emptyCopy = directory.resolveSibling("copy");
     Journal.format(emptyCopy);
@@ -152,11 +168,25 @@ final class RestoredCommandsTest {
     ledger.onPositionVerified(RESTART_EPOCH);
 
     applyBlocks(
-        List.of(
-            createBlock(createRestoredReceipt(1), createResumption(3)),
-            createBlock(createRestoredReceipt(2), createCommand(4))));
+        List.of(createBlock(createRestoredReceipt(1), createResumption(3), declareReservations())));
+    List<DeliveredBlock> blocks = List.of(createBlock(createRestoredReceipt(2), createCommand(4)));
 
+    assertThatThrownBy(() -> applyBlocks(blocks)).hasMessageStartingWith("COMMANDS_UNCERTAIN");
     assertThat(readStates().getLast()).isNotEqualTo(COMMAND_EXECUTED);
+
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.setOutage(Outage.newBuilder().setResource(CRANE).setIsDown(true).build());
+    applyBlocks(blocks);
+    assertThat(readStates().getLast()).isEqualTo(CommandState.COMMAND_REFUSED);
+  }
+
+  @Test
+  void needsAConfirmationOfTheOutagesAfterASkipThatPrecedesTheRestore() throws IOException {
+    addRecovery(100, 0, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(DECLARED_BLOCKS.subList(0, 1));
+    assertThatThrownBy(() -> applyBlocks(DECLARED_BLOCKS.subList(1, 5)))
+        .hasMessageStartingWith("COMMANDS_UNCERTAIN");
   }
 
   @ParameterizedTest
@@ -276,6 +306,14 @@ final class RestoredCommandsTest {
         .isOne();
   }
 
+  @Test
+  void reportsAReservationThatACopyOfTheStateNamesAsUnknown() throws IOException {
+    startFromCopy(
+        3, Optional.of(declareReservations(OTHER_DECISION).getRestore().getRestoredReservations()));
+    assertThat(readState(CRANE, OTHER_DECISION, 10)).isEqualTo(COMMAND_UNKNOWN);
+    assertThat(readState(CRANE, DECISION, 10)).isEqualTo(COMMAND_PENDING);
+  }
+
   /** The reservation stays unsettled until the group has been restored again. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -303,14 +341,57 @@ final class RestoredCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the block that applies such a reservation raises the bound",
-      withExceptions = AssertionError.class)
   void reportsAnUnsettledReservationAboveTheResumeTimestampAsUnknown() throws IOException {
     addRecovery(1, RESTART_EPOCH, true);
     ledger.onPositionVerified(RESTART_EPOCH);
-    applyBlocks(UNBOUNDED_BLOCKS.subList(0, 3));
+    applyBlocks(DECLARED_BLOCKS.subList(0, 3));
     assertThat(readStates().get(2)).isEqualTo(COMMAND_UNKNOWN);
+    assertThat(readState(CRANE, OTHER_DECISION, 3)).isEqualTo(COMMAND_PENDING);
+  }
+
+  /** Command 4 has the same decision, as the retry of a released reservation does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsADeclaredReservationOnlyAtItsDeclaredTimestamp(boolean isRestoredAgain)
+      throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(DECLARED_BLOCKS.subList(0, 3));
+    if (isRestoredAgain) {
+      addRecovery(3, RESTART_EPOCH + 1, false);
+      ledger.onPositionVerified(RESTART_EPOCH + 1);
+    }
+    assertThat(readStates().get(2)).isEqualTo(COMMAND_UNKNOWN);
+    applyBlocks(DECLARED_BLOCKS.subList(3, 5));
+    assertThat(readStates())
+        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+  }
+
+  /** The shard has run new commands since then, so the upgrade does not stop it. */
+  @Test
+  void learnsTheReservationsOfARestoreUnderVersion3AtTheUpgrade() throws IOException {
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(
+        List.of(
+            createBlock(createRestoredReceipt(1), createResumption(3)),
+            createBlock(createRestoredReceipt(2), declareReservations(OTHER_DECISION)),
+            createBlock(createRestoredReceipt(3), createCommand(4))));
+    assertThat(readStates().getLast()).isEqualTo(COMMAND_EXECUTED);
+    assertThat(readState(CRANE, OTHER_DECISION, 10)).isEqualTo(COMMAND_UNKNOWN);
+  }
+
+  @Test
+  void takesEveryDecisionForAReservationIfTheListHasOverflowed() throws IOException {
+    Result.Builder declaration = Result.newBuilder();
+    declaration.getRestoreBuilder().getRestoredReservationsBuilder().setIsOverflowed(true);
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(BLOCKS.subList(0, 2));
+    applyBlocks(
+        List.of(createBlock(createRestoredReceipt(3), createResumption(2), declaration.build())));
+    assertThat(readStates()).containsOnly(COMMAND_UNKNOWN);
+    applyBlocks(DECLARED_BLOCKS.subList(3, 5));
+    assertThat(readStates()).endsWith(COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
 
   @Test
@@ -319,9 +400,6 @@ final class RestoredCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A skip covers every timestamp up to that of the backup's last reservation",
-      withExceptions = AssertionError.class)
   void runsANewCommandBelowARaisedBound() throws IOException {
     assertThat(applyNewCommandAfterARaisedBound(9)).isEqualTo(COMMAND_EXECUTED);
   }
@@ -331,20 +409,27 @@ final class RestoredCommandsTest {
     Result.Builder reserved = createCommand(1).toBuilder();
     byte[] part =
         PartCodec.encodePart(List.of(new Effect.ExternalCommand("T01/quay/gate", "open")));
-    reserved.getAppliedBuilder().setCommitTimestamp(10).setPart(ByteString.copyFrom(part));
+    reserved.getAppliedBuilder().setDecision(OTHER_DECISION).setCommitTimestamp(10).setPart(ByteString.copyFrom(part));
     Result.Builder command = createCommand(3).toBuilder();
     command.getAppliedBuilder().setCommitTimestamp(commitTimestamp);
     addRecovery(1, RESTART_EPOCH, true);
     ledger.onPositionVerified(RESTART_EPOCH);
-    applyBlocks(UNBOUNDED_BLOCKS.subList(0, 3));
+    applyBlocks(BLOCKS.subList(0, 2));
     applyBlocks(
         List.of(
+            createBlock(createRestoredReceipt(3), createResumption(2), declareReservations(OTHER_DECISION)),
             createBlock(createRestoredReceipt(4).setUnboundedCommitTimestamp(10), reserved.build()),
             createBlock(createRestoredReceipt(5), command.build())));
+    assertThat(readState("T01/quay/gate", OTHER_DECISION, 10)).isEqualTo(COMMAND_UNKNOWN);
+    return readState(CRANE, DECISION, commitTimestamp);
+  }
+
+  private CommandState readState(String resource, DecisionKey decision, long commitTimestamp)
+      throws IOException {
     CommandQuery query =
         CommandQuery.newBuilder()
-            .setResource(CRANE)
-            .setDecision(DECISION)
+            .setResource(resource)
+            .setDecision(decision)
             .setCommitTimestamp(commitTimestamp)
             .build();
     return ledger.getDurableState().answerQuery(query).getState();
@@ -388,11 +473,15 @@ final class RestoredCommandsTest {
 
   /** Starts from a copy that precedes commands 3 and 4. */
   private void startFromCopy(long maxCommitTimestamp) throws IOException {
+    startFromCopy(maxCommitTimestamp, Optional.empty());
+  }
+
+  private void startFromCopy(long maxCommitTimestamp, Optional<RestoredReservations> reservations) throws IOException {
     ledger.close();
     directory = directory.resolveSibling("copy");
     var copy =
         new StateCopy(BLOCKS.get(2).getPosition(), List.of(), maxCommitTimestamp, RESTART_EPOCH, 3);
-    GroupState state = GroupState.fromCopy(copy, LedgerAssignment.getDefaultInstance());
+    GroupState state = GroupState.fromCopy(new StateCopier.Copy(copy, reservations), LedgerAssignment.getDefaultInstance());
     Journal.formatAfter(directory, state);
     new SnapshotFile(directory).writeState(state, List.of());
     ledger = createLedger();
@@ -421,16 +510,11 @@ final class RestoredCommandsTest {
   }
 
   private List<CommandState> readStates() throws IOException {
-    GroupState state = ledger.getDurableState();
-    return LongStream.rangeClosed(1, 4)
-        .mapToObj(
-            number ->
-                CommandQuery.newBuilder()
-                    .setResource(CRANE)
-                    .setDecision(DECISION)
-                    .setCommitTimestamp(number))
-        .map(query -> state.answerQuery(query.build()).getState())
-        .toList();
+    List<CommandState> states = new ArrayList<>();
+    for (long number = 1; number <= 4; number++) {
+      states.add(readState(CRANE, DECISION, number));
+    }
+    return states;
   }
 
   private static Receipt.Builder createRestoredReceipt(long sequence) {
@@ -442,6 +526,15 @@ final class RestoredCommandsTest {
   private static Result createResumption(long timestamp) {
     Result.Builder result = Result.newBuilder();
     result.getRestoreBuilder().setResumeTimestamp(timestamp);
+    return result.build();
+  }
+
+  private static Result declareReservations(DecisionKey... decisions) {
+    Result.Builder result = Result.newBuilder();
+    result
+        .getRestoreBuilder()
+        .getRestoredReservationsBuilder()
+        .addAllDecisionFingerprints(Stream.of(decisions).map(Restores::computeFingerprint).toList());
     return result.build();
   }
 
@@ -458,10 +551,10 @@ final class RestoredCommandsTest {
     return result.build();
   }
 
-  private static DeliveredBlock createBlock(Receipt.Builder receipt, Result result) {
+  private static DeliveredBlock createBlock(Receipt.Builder receipt, Result... results) {
     return new VerifiedBlock(
         new StreamBlock(
-            receipt.build(), receipt.build().toByteString(), List.of(result.toByteString())),
+            receipt.build(), receipt.build().toByteString(), Stream.of(results).map(Result::toByteString).toList()),
         0,
         null);
   }

@@ -1,5 +1,7 @@
 package dev.fenceline.cli.ledger;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.cli.Failures;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.internal.NettyClients;
@@ -53,23 +55,23 @@ final class CopyStateCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println(
-            "Only the outages in this shard's own intact data are kept. Start the shard, and check its outages with `external status`.");
+            "Only the outages in this shard's own intact data are kept. Check `outages` before you start the shard. To correct them, repeat this command with --set-down or --set-up.");
     return 0;
   }
 
   private void copyGroup(ClusterDirectory directory, int group) throws IOException {
-    StateCopy copy =
+    StateCopier.Copy copy =
         NettyClients.readState(
             directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT, TIME_QUERY);
-    List<Outage> outages = new LedgerDirectory(directory, options.getShard()).installCopy(copy);
+    List<Outage> outages = new LedgerDirectory(directory, options.getShard()).installCopy(copy, options.listOutageChanges(directory, group));
     spec.commandLine()
         .getOut()
         .println(
-            Json.MAPPER
+            LedgerJson.addOutages(Json.MAPPER
                 .createObjectNode()
                 .put("group", group)
-                .put("sequence", copy.position().getSequence())
-                .put("resource_count", copy.resources().size())
-                .put("outage_count", outages.size()));
+                .put("sequence", copy.state().position().getSequence())
+                .put("resource_count", copy.state().resources().size())
+                .put("outage_count", outages.size()), outages));
   }
 }

@@ -44,8 +44,11 @@ final class LedgerJson {
             .put("is_forked", status.hasEvidence())
             .put("stream_error", status.getStreamError());
     status.getViolationsList().forEach(json.putArray("violations")::add);
-    json.putArray("outages")
-        .addAll(status.getOutagesList().stream().map(LedgerJson::formatOutage).toList());
+    return addOutages(json, status.getOutagesList());
+  }
+
+  static ObjectNode addOutages(ObjectNode json, List<Outage> outages) {
+    json.putArray("outages").addAll(outages.stream().map(LedgerJson::formatOutage).toList());
     return json;
   }
 
@@ -111,7 +114,7 @@ final class LedgerJson {
     }
     ArrayNode effects = delivery.putArray("effects");
     List<ObjectNode> lines = new ArrayList<>(List.of(delivery));
-    boolean isSkipped = GroupState.isCommandSkipped(entry, applied.getCommitTimestamp());
+    boolean isSkipped = GroupState.isCommandSkipped(entry, applied);
     String commandType = isSkipped ? "skipped_command" : "unconfirmed_command";
     for (DeliveredEffect effect : AppliedCursor.decodeBranch(applied).effects()) {
       CommandRefusal command =

@@ -1,5 +1,10 @@
 package dev.fenceline.cli.ledger;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.ConsumerEndpoint;
@@ -63,41 +68,43 @@ final class RecoverCommand implements Callable<Integer> {
     try (var _ = options.lockShard(directory);
         ConsumerEndpoint consumer = NettyClients.openConsumer(directory, shard, _ -> {})) {
       for (int group : options.groups) {
-        LedgerRecovery recovery = createRecovery(consumer, group);
-        boolean isHeadLowered = Objects.equals(throughSequence, recovery.getThroughSequence());
-        long keptSequence =
-            new LedgerDirectory(directory, shard)
-                .recoverGroup(group, recovery, !isRebuild, isHeadLowered);
+        RecoveryRequest request = createRequest(directory, consumer, group);
+        LedgerStatus status = new LedgerDirectory(directory, shard).recoverGroup(group, request);
         spec.commandLine()
             .getOut()
             .println(
-                Json.MAPPER
+                LedgerJson.addOutages(Json.MAPPER
                     .createObjectNode()
                     .put("group", group)
-                    .put("kept_sequence", keptSequence)
-                    .put("through_sequence", recovery.getThroughSequence())
-                    .put("skips_commands", recovery.getSkipsCommands()));
+                    .put("kept_sequence", status.getSequence())
+                    .put("through_sequence", request.throughSequence())
+                    .put("skips_commands", request.skipsCommands()), status.getOutagesList()));
       }
     }
     spec.commandLine()
         .getErr()
         .println(
-            "Outage changes after kept_sequence are lost. Start the shard, and check its outages with `external status`.");
+            "Outage changes after kept_sequence are lost. Check `outages` before you start the shard. To correct them, repeat this command with --set-down or --set-up.");
     return 0;
   }
 
-  private LedgerRecovery createRecovery(ConsumerEndpoint consumer, int group) {
-    LedgerRecovery.Builder recovery =
-        LedgerRecovery.newBuilder().setSkipsCommands(commandPolicy.equals("skip"));
+  private RecoveryRequest createRequest(
+      ClusterDirectory directory, ConsumerEndpoint consumer, int group) throws IOException {
     long maxSequence = Objects.requireNonNullElse(throughSequence, Long.MAX_VALUE);
-    if (maxSequence > 0) {
-      Position head =
-          consumer.readHead(group, HeadKind.CERTIFIED_OR_SUSPENDED, HEAD_TIMEOUT).join();
-      recovery
-          .setThroughSequence(Math.min(maxSequence, head.getSequence()))
-          .setEndEpoch(head.getEpoch() + 1);
-    }
-    return recovery.build();
+    Receipt head = maxSequence == 0 ? null : readHead(consumer, group);
+    return new RecoveryRequest(
+        commandPolicy.equals("skip"),
+        head == null ? 0 : Math.min(maxSequence, head.getSequence()),
+        head,
+        !isRebuild,
+        options.listOutageChanges(directory, group));
+  }
+
+  private static Receipt readHead(ConsumerEndpoint consumer, int group) throws IOException {
+    Position head = consumer.readHead(group, HeadKind.CERTIFIED_OR_SUSPENDED, HEAD_TIMEOUT).join();
+    return head.getSequence() == 0
+        ? Receipt.getDefaultInstance()
+        : Receipt.parseFrom(CommitProof.parseFrom(head.getProof().orElseThrow()).getReceipts(0));
   }
 
   private void checkOptions() {

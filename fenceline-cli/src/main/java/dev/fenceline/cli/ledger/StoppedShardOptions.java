@@ -1,5 +1,11 @@
 package dev.fenceline.cli.ledger;
 
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.wire.Outage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.protocol.Principal;
@@ -36,11 +42,26 @@ final class StoppedShardOptions {
       description = "The groups.")
   List<Integer> groups = List.of();
 
+  @Option(
+      names = "--set-down",
+      paramLabel = "RESOURCE",
+      description = "An outage that the shard's data lacks. It applies before any command runs.")
+  List<String> downResources = List.of();
+
+  @Option(names = "--reason", paramLabel = "TEXT", description = "The reason for each --set-down.")
+  String reason = "";
+
+  @Option(
+      names = "--set-up",
+      paramLabel = "RESOURCE",
+      description = "A resource whose outage in the shard's data has ended.")
+  List<String> upResources = List.of();
+
   Principal getShard() {
     return Principal.ofConsumer(index);
   }
 
-  /** Throws unless the shard consumes the groups. */
+  /** Throws unless the shard consumes the groups, and they have the resources of the outages. */
   ClusterDirectory openDirectory() {
     ClusterDirectory directory = NettyNode.fetchCurrentConfig(directoryOption.open(), getShard());
     List<Integer> consumedGroups = directory.getConfig().getMember(getShard()).consumedGroups();
@@ -49,7 +70,39 @@ final class StoppedShardOptions {
           spec.commandLine(),
           "--group is " + groups + ", but the shard consumes " + consumedGroups);
     }
+    listOutageChanges().forEach(outage -> checkOutage(directory, outage));
     return directory;
+  }
+
+  List<Outage> listOutageChanges(ClusterDirectory directory, int group) {
+    return listOutageChanges().stream()
+        .filter(outage -> directory.getConfig().getGroup(outage.getResource()) == group)
+        .toList();
+  }
+
+  private List<Outage> listOutageChanges() {
+    List<Outage> changes = new ArrayList<>();
+    downResources.forEach(resource ->
+            changes.add(
+                Outage.newBuilder().setResource(resource).setIsDown(true).setReason(reason).build()));
+    upResources.forEach(resource -> changes.add(Outage.newBuilder().setResource(resource).build()));
+    return changes;
+  }
+
+  private void checkOutage(ClusterDirectory directory, Outage outage) {
+    String resource = outage.getResource();
+    Names.checkResource(resource);
+    Names.checkText("reason", outage.getReason(), 0, Limits.MAX_TEXT_BYTES);
+    int group = directory.getConfig().getGroup(resource);
+    if (!groups.contains(group)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "%s is in group=%d, but --group is %s".formatted(resource, group, groups));
+    }
+    if (outage.getIsDown() && upResources.contains(resource)) {
+      throw new ParameterException(
+          spec.commandLine(), resource + " is given for both --set-down and --set-up");
+    }
   }
 
   /** Throws unless the shard is stopped, and keeps it from starting until the result is closed. */

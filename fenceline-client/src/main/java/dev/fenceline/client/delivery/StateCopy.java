@@ -38,6 +38,6 @@ public record StateCopy(
   public static StateCopy readState(
       Path directory, Principal principal, int group, Duration timeout) {
     return NettyClients.readState(
-        directory, principal, group, timeout, GroupTimeQuery.getDefaultInstance());
+        directory, principal, group, timeout, GroupTimeQuery.getDefaultInstance()).state();
   }
 }

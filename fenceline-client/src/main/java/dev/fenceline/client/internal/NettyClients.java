@@ -125,7 +125,7 @@ public final class NettyClients {
    *
    * @param timeQuery selects whether the copy's {@code maxRestoredTimestamp} may be provisional
    */
-  public static StateCopy readState(
+  public static StateCopier.Copy readState(
       Path root, Principal principal, int group, Duration timeout, GroupTimeQuery timeQuery) {
     try (FencelineClient client =
             openClient(root, principal, ClientOptions.DEFAULTS.withTimeout(timeout));

@@ -102,7 +102,8 @@ final class HeadQuery implements HeadTracker.Listener {
     executedSequences.putIfAbsent(replicaIndex, status.getExecutedSequence());
     // Only a head of an abandoned restore has a later epoch than the group's.
     if (head.isAfter(highestHead) || highestHead.getEpoch() > context.getHead(group).getEpoch()) {
-      highestHead = head;
+      boolean keepsProof = kind == HeadKind.CERTIFIED_OR_SUSPENDED && head.getSequence() > 0;
+      highestHead = keepsProof ? Position.parseProof(status.getHead().toByteArray()) : head;
     }
     barriers
         .computeIfAbsent(replicaIndex, unused -> new SettlementBarrier(status.getSettlement()))

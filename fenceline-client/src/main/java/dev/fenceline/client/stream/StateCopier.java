@@ -1,5 +1,6 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.protocol.wire.RestoredReservations;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.DeliveredBranch;
@@ -87,10 +88,17 @@ public final class StateCopier {
     this.timeQuery = timeQuery;
   }
 
-  public StateCopy copyState() {
+  /**
+   * A copy, and what a reader of a provisional bound needs beside it.
+   *
+   * @param reservations those that can commit above the bound; empty before rules version 4
+   */
+  public record Copy(StateCopy state, Optional<RestoredReservations> reservations) {}
+
+  public Copy copyState() {
     if (consumer.readCertifiedHead(group, timeout).join().getSequence() == 0) {
       // Until its first block, a group has rules version 1, which refuses the queries below.
-      return new StateCopy(Position.createStart(group), List.of(), 0, 0, 0);
+      return new Copy(new StateCopy(Position.createStart(group), List.of(), 0, 0, 0), Optional.empty());
     }
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
@@ -130,12 +138,13 @@ public final class StateCopier {
                     List.copyOf(resource.leasesByStart.values()),
                     false,
                     Optional.empty())));
-    return new StateCopy(
+    return new Copy(new StateCopy(
         end,
         List.copyOf(states),
         time.getTimestamp(),
         restartEpoch,
-        getMaxRestoredTimestamp(group, time));
+        getMaxRestoredTimestamp(group, time)),
+ time.hasRestoredReservations() ? Optional.of(time.getRestoredReservations()) : Optional.empty());
   }
 
   /**

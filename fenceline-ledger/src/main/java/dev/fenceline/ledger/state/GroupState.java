@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.state;
 
+import dev.fenceline.client.stream.StateCopier;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.StateCopy;
@@ -63,7 +64,8 @@ public final class GroupState implements AutoCloseable {
   }
 
   /** Starts at {@code copy}. The state of each command that it may include is unknown. */
-  public static GroupState fromCopy(StateCopy copy, LedgerAssignment assignment) {
+  public static GroupState fromCopy(StateCopier.Copy source, LedgerAssignment assignment) {
+    StateCopy copy = source.state();
     GroupState state = new GroupState();
     state.status.setAssignment(assignment);
     copy.resources().forEach(state.resources::addCopiedResource);
@@ -82,6 +84,7 @@ public final class GroupState implements AutoCloseable {
               .setRestartEpoch(copy.restartEpoch())
               .setResumeTimestamp(copy.maxRestoredTimestamp())
               .setSkipsCommands(true));
+      source.reservations().ifPresent(state.status.getUnverifiedRestoreBuilder()::setReservations);
     }
     return state;
   }
@@ -143,11 +146,12 @@ public final class GroupState implements AutoCloseable {
     return results;
   }
 
-  /** Returns whether {@code entry} did not execute the commands with this commit timestamp. */
-  public static boolean isCommandSkipped(LedgerEntryOrBuilder entry, long commitTimestamp) {
+  /** Returns whether {@code entry} did not execute the commands of {@code applied}. */
+  public static boolean isCommandSkipped(LedgerEntryOrBuilder entry, Applied applied) {
     return entry.getAreCommandsSkipped()
         || (entry.getMaxSkippedTimestamp() > 0
-            && commitTimestamp <= entry.getMaxSkippedTimestamp());
+            && applied.getCommitTimestamp() <= entry.getMaxSkippedTimestamp())
+        || entry.getSkippedDecisionsList().contains(applied.getDecision());
   }
 
   /** Returns the first block whose commands may lack a certified acknowledgement, or 0. */
@@ -218,7 +222,7 @@ public final class GroupState implements AutoCloseable {
   /** A resource applies branches in commit order, so its last commit tells what is delivered. */
   public boolean isUndelivered(CommandQuery query) {
     var commit = new CommitPosition(query.getCommitTimestamp(), query.getDecision());
-    return !recoveries.isInSkippedRange(commit.timestamp())
+    return !recoveries.mayBeSkipped(query)
         && resources.getResource(query.getResource()).getLastCommit().compareTo(commit) < 0;
   }
 
@@ -232,15 +236,15 @@ public final class GroupState implements AutoCloseable {
     CommandState state;
     if (!matches.isEmpty()) {
       state = CommandState.COMMAND_REFUSED;
-    } else if (recoveries.isInSkippedRange(commit.timestamp())) {
+    } else if (recoveries.mayBeSkipped(query)) {
       state = CommandState.COMMAND_UNKNOWN;
     } else if (isUndelivered(query)) {
       UnverifiedRestore restore = status.getUnverifiedRestore();
-      boolean isUnverified =
-          commit.timestamp()
-              <= (recoveries.getPolicy(restore) == Recoveries.CommandPolicy.EXECUTE
-                  ? restore.getMaxSkippedTimestamp()
-                  : Recoveries.getMaxTimestamp(restore));
+      RestoredCommits uncertain =
+          recoveries.getPolicy(restore) == Recoveries.CommandPolicy.EXECUTE
+              ? RestoredCommits.ofEarlierSkip(restore)
+              : RestoredCommits.ofRestore(restore);
+      boolean isUnverified = uncertain.mayContainCommit(query.getDecision(), commit.timestamp());
       state =
           recoveries.isSkippingCommands() || isUnverified
               ? CommandState.COMMAND_UNKNOWN
@@ -345,7 +349,12 @@ public final class GroupState implements AutoCloseable {
       EffectCursor cursor,
       LedgerEntry.Builder entry,
       CommandPacker refusedCommands) {
-    if (isCommandSkipped(entry, applied.getCommitTimestamp())) {
+    if (entry.getSkippedDecisionsCount() > 0
+        && entry.getSkippedDecisionsList().contains(applied.getDecision())) {
+      recoveries.onReservedCommandSkipped(applied.getDecision());
+      return;
+    }
+    if (isCommandSkipped(entry, applied)) {
       recoveries.onCommandSkipped(applied.getCommitTimestamp());
       return;
     }

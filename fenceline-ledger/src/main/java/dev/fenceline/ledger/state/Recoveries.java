@@ -1,5 +1,7 @@
 package dev.fenceline.ledger.state;
 
+import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.DecisionKey;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.restore.Restores;
@@ -93,9 +95,20 @@ public final class Recoveries {
     return restore.getSkipsCommands() ? CommandPolicy.SKIP : policy;
   }
 
-  /** Returns the highest commit timestamp of a command that {@code restore} may have hidden. */
-  public static long getMaxTimestamp(UnverifiedRestore restore) {
-    return restore.getResumeTimestamp() == 0 ? Long.MAX_VALUE : restore.getResumeTimestamp();
+  /** Returns whether the operator has run a recovery since {@code restore} began. */
+  public boolean coversRestore(UnverifiedRestore restore) {
+    return recoveries.stream()
+        .anyMatch(recovery -> recovery.getEndEpoch() > restore.getRestartEpoch());
+  }
+
+  /** Like {@link #getSkipEndSequence}, without the recoveries since {@code restartEpoch}. */
+  public long getSkipEndSequenceBefore(long restartEpoch) {
+    return recoveries.reversed().stream()
+        .filter(recovery -> recovery.getEndEpoch() <= restartEpoch)
+        .findFirst()
+        .filter(recovery -> recovery.getSkipsCommands() && !recovery.getIsComplete())
+        .map(LedgerRecovery.Builder::getThroughSequence)
+        .orElse(0L);
   }
 
   private boolean skipsSequence(Receipt receipt) {
@@ -113,12 +126,14 @@ public final class Recoveries {
   }
 
   /** Is true for every skipped command, and for the few that were committed between them. */
-  boolean isInSkippedRange(long commitTimestamp) {
+  boolean mayBeSkipped(CommandQuery query) {
+    long fingerprint = Restores.computeFingerprint(query.getDecision());
     return recoveries.stream()
         .anyMatch(
             recovery ->
-                commitTimestamp >= recovery.getMinSkippedTimestamp()
-                    && commitTimestamp <= recovery.getMaxSkippedTimestamp());
+                (query.getCommitTimestamp() >= recovery.getMinSkippedTimestamp()
+                        && query.getCommitTimestamp() <= recovery.getMaxSkippedTimestamp())
+                    || recovery.getSkippedFingerprintsList().contains(fingerprint));
   }
 
   void addRecovery(LedgerRecovery recovery) {
@@ -139,6 +154,16 @@ public final class Recoveries {
     recovery
         .setMaxSkippedTimestamp(Math.max(recovery.getMaxSkippedTimestamp(), commitTimestamp))
         .setSkippedCommandCount(recovery.getSkippedCommandCount() + 1);
+  }
+
+  /** Leaves the range as it is, since new commands with lower timestamps run. */
+  void onReservedCommandSkipped(DecisionKey decision) {
+    LedgerRecovery.Builder recovery = recoveries.getLast();
+    long fingerprint = Restores.computeFingerprint(decision);
+    if (!recovery.getSkippedFingerprintsList().contains(fingerprint)) {
+      recovery.addSkippedFingerprints(fingerprint);
+    }
+    recovery.setSkippedCommandCount(recovery.getSkippedCommandCount() + 1);
   }
 
   /** A recovery ends at its last block, or at a restore that has discarded that block. */

@@ -161,7 +161,7 @@ public record JournalView(
     List<ByteString> results = GroupState.listAppliedResults(entry);
     for (int index = firstIndex; index < results.size(); index++) {
       Applied applied = StreamBlock.parseResult(results.get(index)).getApplied();
-      boolean isSkipped = GroupState.isCommandSkipped(entry, applied.getCommitTimestamp());
+      boolean isSkipped = GroupState.isCommandSkipped(entry, applied);
       for (var cursor = new AppliedCursor(applied); isSkipped && cursor.advance(); ) {
         if (cursor.getEffect().getOperation() == EffectCursor.EXTERNAL_COMMAND) {
           packer.addCommand(
