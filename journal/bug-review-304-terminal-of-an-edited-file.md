@@ -9,8 +9,8 @@ The command signed the change, and timed out with `generation=1 is signed, but t
 
 **Test.** `MembershipIT.signsATerminalOfTheFileOnlyWithTheZonesOfTheReplicas`, on separate processes, failed with that timeout.
 
-**Cost.** One more round of statuses for each `terminal add`, and one optional field in `StatusRequest` and in `ReplicaStatus`. A replica of an earlier release reports no terminal.
-Other unsigned edits of the operator's file are not compared, such as a terminal that only it has and that `member edit` then grants.
+**Cost.** One optional field in `StatusRequest` and in `ReplicaStatus`.
 
-**Open.** On separate processes, such a grant was signed, the replicas closed the operator's connections, and the next change from that directory failed. One from an unedited copy succeeded.
-`MembershipIT.signsNoGrantOfATerminalThatOnlyTheOperatorsFileHas` is expected to fail. No fix was tried.
+**The same bug in grants.** That first fix covered only `terminal add`. `member edit` signed a grant of a terminal that only the operator's file had, and the replicas closed the operator's connections.
+Now the statuses that take the membership lock carry the terminals, and `ReplicaTerminals` checks every change before it is signed, so `member add` and `member rotate` are covered too.
+`MembershipIT.signsNoGrantOfATerminalThatOnlyTheOperatorsFileHas`, on separate processes, failed before.

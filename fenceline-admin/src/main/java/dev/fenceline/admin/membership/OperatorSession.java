@@ -50,6 +50,7 @@ public final class OperatorSession implements AutoCloseable {
   private NettyNode node;
   private ReplicaProbe probe;
   private @Nullable Principal ignoredReplica;
+  private List<Map<Integer, ReplicaStatus>> fetchedStatuses = List.of();
 
   public OperatorSession(ClusterDirectory openedDirectory, Principal principal, Duration timeout)
       throws IOException {
@@ -104,7 +105,7 @@ public final class OperatorSession implements AutoCloseable {
    *     directory from signing until this session closes.
    */
   public void fetchChanges(boolean isExclusive) throws IOException, InterruptedException {
-    var request = StatusRequest.newBuilder().setAcquireMembershipLock(isExclusive).build();
+    var request = StatusRequest.newBuilder().setAcquireMembershipLock(isExclusive).setIncludeTerminals(isExclusive).build();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       List<Map<Integer, ReplicaStatus>> groups = waitForQuorumStatuses(request);
@@ -112,6 +113,7 @@ public final class OperatorSession implements AutoCloseable {
       directory = directory.withConfig(node.getEnvironment().config());
       if (!isExclusive || hasLock(groups)) {
         directory.saveClusterFile();
+        fetchedStatuses = groups;
         return;
       }
       if (System.nanoTime() - deadlineNanos > 0) {
@@ -122,28 +124,6 @@ public final class OperatorSession implements AutoCloseable {
       node.close();
       Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_LOCK_BACKOFF_MS));
       startNode();
-    }
-  }
-
-  /**
-   * Throws if an honest replica has the terminal of {@code entry} with other groups or zones. It
-   * would refuse the addition, and so every later change of this directory.
-   */
-  public void checkSameTerminal(GroupConfig.FixedEntry entry)
-      throws IOException, InterruptedException {
-    Predicate<GroupConfig.FixedEntry> isConflict =
-        other ->
-            other.getKey().equals(entry.getKey()) && !other.getValue().equals(entry.getValue());
-    for (Map<Integer, ReplicaStatus> statuses :
-        waitForQuorumStatuses(StatusRequest.newBuilder().setIncludeTerminals(true).build())) {
-      if (statuses.values().stream()
-              .filter(status -> status.getTerminalEntriesList().stream().anyMatch(isConflict))
-              .count()
-          >= Quorums.WEAK_QUORUM) {
-        throw new ConfigException(
-            "the replicas have %s with other groups or zones than %s, so nothing is signed. Copy that terminal from a replica's cluster file to %s"
-                .formatted(entry.getKey(), entry.getValue(), directory.getClusterFile()));
-      }
     }
   }
 
@@ -246,6 +226,7 @@ public final class OperatorSession implements AutoCloseable {
         Membership.verifyChange(
             getConfig(), MembershipChanges.signChange(getConfig(), keyring, change), keyring);
     ClusterFileReader.checkConfig(Path.of("the changed cluster.json"), changed);
+    ReplicaTerminals.checkChange(change, directory, changed, fetchedStatuses);
     return changed;
   }
 

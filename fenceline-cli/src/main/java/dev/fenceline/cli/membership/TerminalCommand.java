@@ -70,7 +70,6 @@ public final class TerminalCommand {
       zoneOverrides.forEach(
           (zone, group) -> terminal.addZoneOverridesBuilder().setZone(zone).setGroup(group));
       ClusterConfig changed = session.checkChange(change);
-      session.checkSameTerminal(GroupConfigs.createTerminalEntry(changed, name));
       List<Integer> affected = listAffectedReaders(session.getConfig(), changed);
       checkUsage(
           endsStreams || affected.isEmpty(),

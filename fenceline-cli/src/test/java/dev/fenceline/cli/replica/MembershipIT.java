@@ -101,9 +101,6 @@ class MembershipIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only `terminal add` compares the operator's file with the replicas' terminals",
-      withExceptions = AssertionError.class)
   void signsNoGrantOfATerminalThatOnlyTheOperatorsFileHas() throws Exception {
     try (LocalCluster cluster =
         LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
@@ -136,8 +133,7 @@ class MembershipIT {
       assertThat(ClusterDirectory.open(copy.getRoot()).getConfig().getGeneration())
           .as(edit.errors())
           .isZero();
-      Assumptions.assumeTrue(
-          edit.errors().contains("T02"), "the command timed out before it signed");
+      assertThat(edit.errors()).contains("terminal add T02", "nothing is signed");
     }
   }
 
