@@ -7,3 +7,8 @@ a word. [ops/7](bug-ops-7-expired-certificate-unverifiable.md) has the cause, th
 no verifier can accept it: with 2 faulty members they sign any receipt, and the pin is only the hash of a descendant. Whatever tells the two apart must
 have been kept for each block, and the replicas have pruned it. The rotation now refuses unless the operator accepts that loss.
 `ReceiptFileIT.verifiesACertificateOfAnExpiredKeySetWithoutSavedReceipts` is expected to fail.
+
+**Closing the avoidable cases.** Nothing ran the save by default, and `--accept-receipt-gap` skipped it even where the replicas still had the receipts.
+Now `install-host` enables an hourly timer on each ledger shard's host, with the shard's key. The operator's host was rejected, since its key should stay off the cluster and that host need not run.
+The rotation always saves first, downloads a gap again if the replicas still have it, and refuses the option unless a gap remains.
+Tests: `MembershipIT.refusesToAcceptAReceiptGapThatTheReplicasCanFill` and `RestoredReceiptsIT`.

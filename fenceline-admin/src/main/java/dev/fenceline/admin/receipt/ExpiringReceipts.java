@@ -21,12 +21,21 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Checks that the certificates of the key sets that a replacement expires stay verifiable. */
 public final class ExpiringReceipts {
+  /** Receipts are missing, and the replicas no longer have them. */
+  public static final class ReceiptGapException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private ReceiptGapException(String message) {
+      super(message);
+    }
+  }
+
   private ExpiringReceipts() {}
 
   /**
    * Saves the receipts that replacing the key of {@code replica} makes necessary.
    *
-   * @throws IOException if some were pruned before they were saved
+   * @throws ReceiptGapException if some were pruned before they were saved
    */
   public static void saveRequiredReceipts(
       ClusterDirectory directory, Principal replica, Duration timeout)
@@ -43,9 +52,12 @@ public final class ExpiringReceipts {
           && !linksKeySet(file, log, previous, pin)) {
         ReceiptDownload.saveReceipts(directory, Principal.OPERATOR, replica.group(), timeout);
         if (!linksPins(file, previous, findSavedChainEnd(file, log, pin))) {
-          throw new IOException(
+          ReceiptDownload.fillGap(directory, replica.group(), previous.getSequence(), timeout);
+        }
+        if (!linksPins(file, previous, findSavedChainEnd(file, log, pin))) {
+          throw new ReceiptGapException(
               ("replacing the key of %s would expire the keys that signed up to sequence=%d, but %s has a gap after sequence=%d, "
-                      + "so older certificates would never verify again. Supply a complete copy of that file, or pass --accept-receipt-gap")
+                      + "so older certificates would never verify again. Supply a complete copy of that file, such as the one in /var/lib/fenceline/receipts on the host of the group's ledger shard, or pass --accept-receipt-gap")
                   .formatted(replica, pin.getSequence(), file.getPath(), previous.getSequence()));
         }
       }
@@ -68,7 +80,7 @@ public final class ExpiringReceipts {
         for (long restartEpoch : collectRestartEpochs(directory, pin)) {
           if (restartEpoch > keyEpoch
               && !LostReceipts.hasRestore(directory.getRoot(), group, restartEpoch)) {
-            throw new IOException(
+            throw new ReceiptGapException(
                 ("replacing the key of %s would expire the keys of the blocks that the restore with restart_epoch=%d has lost, but %s has no record of them, so their certificates would never verify again. "
                         + "Copy `restores` from the directory that accepted the restore, or run `fenceline group accept-restore --group %d` with the saved certificates of those blocks, or pass --accept-receipt-gap if there are none")
                     .formatted(replica, restartEpoch, directory.getRoot(), group));

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.receipt;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
@@ -44,6 +45,39 @@ public final class ReceiptDownload {
       Position head = consumer.readCertifiedHead(group, timeout).join();
       return new ReceiptDownload(file, consumer, timeout)
           .saveThrough(file.prepareAppending(), head);
+    }
+  }
+
+  /**
+   * Saves the receipts again from the first gap after {@code afterSequence}, such as a damaged line.
+   * It saves nothing if the replicas have pruned that block.
+   */
+  static void fillGap(ClusterDirectory directory, int group, long afterSequence, Duration timeout)
+      throws IOException, InterruptedException {
+    var file = new ReceiptFile(directory, group);
+    try (var _ = file.acquireLock(timeout);
+        EffectConsumer consumer =
+            NettyClients.openConsumer(directory, Principal.OPERATOR, _ -> {})) {
+      var lastSequence = new AtomicLong(afterSequence);
+      file.visitReceipts(
+          saved -> {
+            long sequence = saved.receipt().getSequence();
+            lastSequence.compareAndSet(sequence - 1, sequence);
+          });
+      Position head = consumer.readCertifiedHead(group, timeout).join();
+      if (lastSequence.get() < head.getSequence()) {
+        BoundedStream.deliverThrough(
+            consumer,
+            new Position(group, lastSequence.get(), head.getEpoch(), ""),
+            head,
+            timeout,
+            new ReceiptDownload(file, consumer, timeout)::saveDelivery);
+      }
+    } catch (CompletionException exception) {
+      if (!(exception.getCause() instanceof DeliveryException failure)
+          || failure.getResumePosition().isEmpty()) {
+        throw exception;
+      }
     }
   }
 

@@ -43,7 +43,7 @@ final class RotateCommand extends MemberChangeCommand {
   @Option(
       names = "--accept-receipt-gap",
       description =
-          "Expire a key set although some of its receipts are not saved. Certificates before the gap stop verifying.")
+          "Expire a key set although some of its receipts were pruned or lost before they were saved. Certificates before the gap stop verifying.")
   boolean acceptsReceiptGap;
 
   private boolean wasRunning;
@@ -64,10 +64,7 @@ final class RotateCommand extends MemberChangeCommand {
       session.ignoreReplica(principal);
       checkNotForked(session, principal.group());
       if (last == null || last.pin() != null || !last.replica().equals(principal)) {
-        if (!acceptsReceiptGap) {
-          ExpiringReceipts.saveRequiredReceipts(session.getDirectory(), principal, getTimeout());
-          ExpiringReceipts.checkLostReceipts(session.getDirectory(), principal);
-        }
+        saveExpiringReceipts(session.getDirectory(), principal);
         replaceKey(session, principal);
       } else if (!session.getDirectory().hasKeys(principal)) {
         lacksNewKeys = true;
@@ -120,6 +117,23 @@ final class RotateCommand extends MemberChangeCommand {
             exception);
       }
     }
+  }
+
+  /** {@code --accept-receipt-gap} covers only receipts that the replicas no longer have. */
+  private void saveExpiringReceipts(ClusterDirectory directory, Principal replica)
+      throws IOException, InterruptedException {
+    try {
+      ExpiringReceipts.saveRequiredReceipts(directory, replica, getTimeout());
+      ExpiringReceipts.checkLostReceipts(directory, replica);
+    } catch (ExpiringReceipts.ReceiptGapException exception) {
+      if (acceptsReceiptGap) {
+        return;
+      }
+      throw exception;
+    }
+    checkUsage(
+        !acceptsReceiptGap,
+        "every receipt that this replacement needs is saved; repeat it without --accept-receipt-gap");
   }
 
   private void replaceKey(OperatorSession session, Principal principal)

@@ -176,16 +176,22 @@ public final class CertificateCommand {
       @Mixin DirectoryOption directoryOption,
       @Mixin PrincipalOption principalOption,
       @Option(names = "--group", paramLabel = "G", description = "Default: every group.")
-          @Nullable Integer selectedGroup)
+          @Nullable Integer selectedGroup,
+      @Option(
+              names = "--consumer",
+              paramLabel = "I",
+              description = "Use this consumer's keys, and by default save only its groups.")
+          @Nullable Integer consumerIndex)
       throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.open();
-    IntStream groups =
-        selectedGroup == null
-            ? IntStream.range(0, directory.getConfig().groupCount())
-            : IntStream.of(selectedGroup);
     Principal principal = principalOption.selectPrincipal(directory);
+    List<Integer> groups = IntStream.range(0, directory.getConfig().groupCount()).boxed().toList();
+    if (consumerIndex != null) {
+      principal = Principal.ofConsumer(consumerIndex);
+      groups = directory.getConfig().getMember(principal).consumedGroups();
+    }
     List<Integer> failedGroups = new ArrayList<>();
-    for (int group : groups.toArray()) {
+    for (int group : selectedGroup == null ? groups : List.of(selectedGroup)) {
       try {
         spec.commandLine()
             .getOut()

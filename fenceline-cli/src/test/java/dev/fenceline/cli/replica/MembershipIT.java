@@ -138,6 +138,34 @@ class MembershipIT {
   }
 
   @Test
+  void refusesToAcceptAReceiptGapThatTheReplicasCanFill() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+      try {
+        cluster.startWithoutGateway();
+        runCommand("member", "rotate", "replica-0-6").getOutput();
+        runCommand("member", "rotate", "replica-0-5").getOutput();
+        Path file = root.resolve("receipts/group-0.txt");
+        List<String> lines = Files.readAllLines(file);
+        Files.write(file, lines.stream().filter(line -> !line.equals(lines.get(1))).toList());
+
+        CommandResult rotation =
+            runCommand("member", "rotate", "replica-0-4", "--accept-receipt-gap");
+
+        assertThat(rotation.errors()).contains("repeat it without --accept-receipt-gap");
+        assertThat(ClusterDirectory.open(root).getConfig().log().listReplacements(0)).hasSize(2);
+        assertThat(Files.readAllLines(file)).containsAll(lines);
+
+        Files.delete(file);
+        runCommand("certificate", "save-receipts", "--consumer=0").getOutput();
+        assertThat(Files.readAllLines(file)).containsAll(lines);
+      } finally {
+        runCommand("cluster", "stop").getOutput();
+      }
+    }
+  }
+
+  @Test
   void replacesAKeyWhoseSuccessorTheQuorumNeeds() throws Exception {
     try (LocalCluster cluster =
         LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
