@@ -129,12 +129,27 @@ def can_overflow(record: RunRecord, branch_id: str, launch: Json) -> bool:
     )
 
 
+def must_overflow(record: RunRecord, branch_id: str, launch: Json) -> bool:
+    """Whether a branch without conditions exceeds one 64-bit balance throughout `launch`."""
+    for resource, effects in group_by_resource(record.branches[branch_id]).items():
+        versions = record.list_possible_versions(resource, launch["start_us"], launch["end_us"])
+        if (
+            versions
+            and not record.loss.is_lost_version(resource, versions.stop, launch["start_us"])
+            and all(apply_effects(record.states[resource][v], effects) is None for v in versions)
+        ):
+            return True
+    return False
+
+
 def check_hints(record: RunRecord) -> Iterator[str]:
     """A hint may be stale or undetermined, but 2 liars cannot invert it."""
     for call in record.select_calls("launch"):
         for hint in call["response"]["branches"]:
             effects = record.branches.get(hint["branch_id"])
             expected = find_constant_feasibility(record, effects) if effects else None
+            if expected == "FEASIBLE" and must_overflow(record, hint["branch_id"], call):
+                expected = "INFEASIBLE"
             if expected and hint["feasibility"] not in (expected, "UNDETERMINED"):
                 if expected == "FEASIBLE" and can_overflow(record, hint["branch_id"], call):
                     continue

@@ -171,6 +171,18 @@ class CheckTests(unittest.TestCase):
                 run.calls[-1].update(start_us=start_us, end_us=start_us + 5)
                 self.assertEqual(len(run.find_violations("P5 hints")), expected_count)
 
+    def test_feasible_hint_needs_a_balance_that_does_not_overflow(self) -> None:
+        for amount, start_us, expected_count in [
+            (2**63 - 10, 6, 0),
+            (2**63 - 6, 70, 1),
+            (2**63 - 7, 70, 0),
+        ]:
+            with self.subTest(amount=amount, start_us=start_us):
+                run = SampleRun()
+                run.add_launch({"op": "post_ledger_line", "amount": amount}, "FEASIBLE")
+                run.calls[-1].update(start_us=start_us, end_us=start_us + 5)
+                self.assertEqual(len(run.find_violations("P5 hints")), expected_count)
+
     def test_compensation_negates_lines_in_reverse_order(self) -> None:
         line = {"op": "post_ledger_line", "resource": ACCOUNT}
         decision = build_decision("large")
