@@ -15,7 +15,9 @@ and `accept-restore` leaves the group suspended. New pins always have the field,
 
 **Test.** `OlderPinsIT`, and `certificate.test.mjs`.
 
-**Cost.** Three scans of the receipts for each older pin that excludes a proof, and 2 bytes in a pin. If a later restore has its cut exactly at an older pin and
-the next receipt is not saved, a block that the group dropped above that pin passes like one below it (limit/1).
-`OlderPinsIT.acceptsNoBlockAboveAPinThatTheRestoreHasFollowedWithoutSavedReceipts` is expected to fail. `UNDECIDED` in that case would also refuse
-the genuine lost blocks above a pin of the cut, as in ops/25.
+**Cost.** Three scans of the receipts for each older pin that excludes a proof, and 2 bytes in a pin.
+
+**A restore with its cut at the pin.** That rule was wrong. The keys can have changed before such a restore, and then a block that stolen keys signed above the pin verified as a lost one.
+A saved receipt of the restored history does not help, since it is the same in both orders. `certificate verify`, `audit` and the Node.js verifier now say `UNDECIDED`, also for the genuine lost blocks of ops/25.
+`OlderPinsIT.acceptsNoBlockAboveAPinThatTheRestoreHasFollowedWithoutSavedReceipts` failed before.
+`accept-restore` keeps the rule, because it could otherwise not read the external service's record of a restore that build 834f8e4 left suspended.

@@ -314,7 +314,6 @@ function isLostBeforePin(cluster, group, pin, receipt) {
     .filter((each) => epoch < each.restartEpoch && receipt.getInt64(3) > each.keptSequence);
   if (losses.some(({ restartEpoch }) => restartEpoch <= pin.getInt64(2))) return true;
   if (hasEndedAtPin) return false;
-  if (losses.some(({ keptSequence }) => keptSequence === pin.getInt64(3))) return true;
   throw new UndecidedError(
     `the keys of epoch=${epoch} end with another receipt, at sequence=${pin.getInt64(3)}, unless a restore before that pin has lost this block; neither the cluster file nor the saved receipts show that`,
   );

@@ -301,10 +301,13 @@ test("decides by signed restores whether a pin without a restart epoch follows a
   const isInvalid = (error) => !(error instanceof UndecidedError) && /end with/.test(`${error}`);
 
   verifyWith([olderPin, earlierRestore], []);
-  verifyWith([olderPin, cutAtPin], []);
-  verifyWith([olderPin], [declareRestore(sign(null, content, privateKey))]);
-  assert.throws(() => verifyWith([olderPin], [declareRestore(Buffer.alloc(64))]), UndecidedError);
-  assert.throws(() => verifyWith([olderPin], [declareRestore(Buffer.alloc(0))]), UndecidedError);
+  assert.throws(() => verifyWith([olderPin, cutAtPin], []), UndecidedError);
+  const signedRestore = declareRestore(sign(null, content, privateKey));
+  assert.throws(() => verifyWith([olderPin], [signedRestore]), UndecidedError);
+  const laterPin = encodeField(4, Buffer.of(0x10, 0xff, 0x7f, 0x18, 1), encodeField(4, pinnedHash));
+  verifyWith([laterPin], [signedRestore]);
+  assert.throws(() => verifyWith([laterPin], [declareRestore(Buffer.alloc(64))]), UndecidedError);
+  assert.throws(() => verifyWith([laterPin], [declareRestore(Buffer.alloc(0))]), UndecidedError);
   assert.throws(() => verifyWith([olderPin, cutBelowPin], []), UndecidedError);
   assert.throws(() => verifyWith([olderPin, cutAtPin], [child]), isInvalid);
   assert.throws(

@@ -66,29 +66,40 @@ public final class OlderPins implements CertificateVerifier.OlderPinCheck {
       throw new UndecidedCertificateException(
           pin, signed, "the saved receipts are unreadable: " + exception);
     }
-    List<Restore> losses =
-        Stream.concat(
-                evidence.restores().stream(),
-                certifiedRestores.stream()
-                    .filter(certified -> certified.group() == pin.getGroup())
-                    .map(GroupRestore::restore))
-            .filter(restore -> Restores.isLost(restore, signed.getEpoch(), signed.getSequence()))
+    List<Restore> declaredLosses =
+        certifiedRestores.stream()
+            .filter(certified -> certified.group() == pin.getGroup())
+            .map(GroupRestore::restore)
+            .filter(restore -> isLost(restore, signed))
             .toList();
     if (followsRestoreAfter(evidence.pinned(), signed)
-        || losses.stream().anyMatch(restore -> KnownRestores.precedesReplacement(restore, pin))) {
+        || Stream.concat(evidence.restores().stream(), declaredLosses.stream())
+            .filter(restore -> isLost(restore, signed))
+            .anyMatch(restore -> KnownRestores.precedesReplacement(restore, pin))) {
       return true;
     }
     // The signed receipt's own history has then changed its keys at the pin, whatever came later.
     if (evidence.children().stream().anyMatch(child -> !followsRestoreAfter(child, signed))) {
       return false;
     }
-    if (losses.stream().anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
+    // An acceptance must read the external service's record of those blocks.
+    if (declaredLosses.stream().anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
       return true;
+    }
+    if (evidence.restores().stream().anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
+      throw new UndecidedCertificateException(
+          pin,
+          signed,
+          "a restore has its cut exactly at the pin, so the keys may have changed before or after it; look up the outcome to get a new certificate");
     }
     throw new UndecidedCertificateException(
         pin,
         signed,
         "neither the cluster file nor the saved receipts show it; run `fenceline certificate save-receipts`");
+  }
+
+  private static boolean isLost(Restore restore, Receipt signed) {
+    return Restores.isLost(restore, signed.getEpoch(), signed.getSequence());
   }
 
   private static boolean followsRestoreAfter(Receipt receipt, Receipt signed) {

@@ -57,16 +57,18 @@ class OlderPinsIT extends ScriptedReplicasFixture {
 
     assertVerdict(lost, "VALID");
     assertVerdict(late, "INVALID");
+    assertThat(runOnCluster("audit", "--offline", "--certificate", writeCertificate(lost)).errors())
+        .isEmpty();
   }
 
   @Test
-  void verifiesALostCertificateAfterAnOlderPinOfTheCut() throws Exception {
+  void cannotTellALostCertificateFromAForgedOneAboveAnOlderPinOfTheCut() throws Exception {
+    Certificate forged = commitDecision(group.createFork(CUT_SEQUENCE), "forged");
     saveReceipts(restored);
     savePin(createPin(restored, CUT_SEQUENCE), restartEpoch - 1);
 
-    assertVerdict(lost, "VALID");
-    assertThat(runOnCluster("audit", "--offline", "--certificate", writeCertificate(lost)).errors())
-        .isEmpty();
+    assertVerdict(lost, "UNDECIDED");
+    assertVerdict(forged, "UNDECIDED");
   }
 
   @Test
@@ -121,9 +123,6 @@ class OlderPinsIT extends ScriptedReplicasFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the next receipt shows that the keys changed before the restore",
-      withExceptions = AssertionError.class)
   void acceptsNoBlockAboveAPinThatTheRestoreHasFollowedWithoutSavedReceipts() throws IOException {
     savePin(createPin(group, CUT_SEQUENCE), 1);
     saveRestoreChange();
