@@ -9,4 +9,8 @@ restarted. Both exited with 0, and the commands of 2 of 8 cranes ran.
 
 **Test.** `ExternalServiceIT.repeatsNoUnconfirmedOutageChangeAfterARestart`.
 
-**Cost.** One more round trip. A connection that fails between the sync and its reply still repeats the change.
+**Cost.** One more round trip.
+
+**Two more cases,** found by reading. A connection that failed between the sync and its reply still repeated the change. And a `set-down` succeeded although the outage had another reason,
+from a later change or an old copy. The client now sends a change at most once, lets the confirmation tell whether it is in effect, and compares the reason too.
+Request ids in the journal would also work, but change its format. Tests: `LedgerChannelTest` and `ExternalServiceIT.failsASetDownWhoseReasonIsNotInEffect`.

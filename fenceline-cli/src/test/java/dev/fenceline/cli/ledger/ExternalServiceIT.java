@@ -203,6 +203,16 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
   }
 
   @Test
+  void failsASetDownWhoseReasonIsNotInEffect() {
+    var replaced = operator.setOutage(ACCOUNT, true, "inspection");
+    var latest = operator.setOutage(ACCOUNT, true, "hoist fault");
+    changeOutage(() -> CompletableFuture.allOf(replaced, latest).exceptionally(_ -> null).join());
+
+    assertThat(latest.join().getOutages(0).getReason()).isEqualTo("hoist fault");
+    assertThatThrownBy(replaced::join).hasMessageContaining("no longer in effect");
+  }
+
+  @Test
   void repeatsNoCommandAfterItsDiskIsLost() throws Exception {
     DecisionKey earlier = commitEffect(group, new Effect.ExternalCommand(ACCOUNT, "earlier"));
     commitLine(group, 5);

@@ -1,5 +1,7 @@
 package dev.fenceline.client.ledger;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.runtime.Connection;
@@ -33,6 +35,9 @@ final class LedgerChannel implements Endpoint {
   /** The last retryable refusal of each pending request, which its timeout reports. */
   private final Map<Long, String> refusalMessages = new HashMap<>();
 
+  /** The outage changes that the shard may have applied. A repetition could undo a later one. */
+  private final Set<PendingRequest> unansweredChanges = new LinkedHashSet<>();
+
   private long lastRequestId;
 
   LedgerChannel(Environment environment) {
@@ -47,8 +52,9 @@ final class LedgerChannel implements Endpoint {
     long requestId = ++lastRequestId;
     Frame frame = Frame.newBuilder().setLedger(request.setRequestId(requestId)).build();
     Connection connection = environment.network().getConnection(shard);
-    requests.put(requestId, new PendingRequest(connection, frame, reply));
-    connection.send(frame);
+    var request = new PendingRequest(connection, frame, reply);
+    requests.put(requestId, request);
+    sendFrame(request);
     Scheduler.Timer timer =
         environment
             .scheduler()
@@ -67,6 +73,7 @@ final class LedgerChannel implements Endpoint {
             (result, failure) -> {
               timer.cancel();
               requests.remove(requestId);
+              unansweredChanges.remove(request);
               refusalMessages.remove(requestId);
             });
   }
@@ -90,7 +97,7 @@ final class LedgerChannel implements Endpoint {
   public void onConnected(Connection connection) {
     for (PendingRequest request : requests.values()) {
       if (request.connection().equals(connection)) {
-        connection.send(request.frame());
+        sendFrame(request);
       }
     }
   }
@@ -102,13 +109,14 @@ final class LedgerChannel implements Endpoint {
     if (request == null || !request.connection().equals(connection)) {
       return;
     }
+    unansweredChanges.remove(request);
     Refusal refusal = reply.getRefusal();
     if (!reply.hasRefusal()) {
       request.reply().complete(reply);
     } else if (refusal.getCode() == ErrorCode.UNAVAILABLE
         || refusal.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
       refusalMessages.put(reply.getRequestId(), ": " + refusal.getMessage());
-      environment.scheduler().schedule(RETRY_NANOS, () -> resendRequest(request));
+      environment.scheduler().schedule(RETRY_NANOS, () -> sendFrame(request));
     } else {
       request
           .reply()
@@ -116,12 +124,21 @@ final class LedgerChannel implements Endpoint {
     }
   }
 
+  /** Ends each unanswered change with an empty reply. Its caller then reads the outages. */
   @Override
-  public void onDisconnected(Connection connection) {}
+  public void onDisconnected(Connection connection) {
+    for (PendingRequest request : List.copyOf(unansweredChanges)) {
+      if (request.connection().equals(connection)) {
+        request.reply().complete(LedgerReply.getDefaultInstance());
+      }
+    }
+  }
 
-  private static void resendRequest(PendingRequest request) {
-    if (!request.reply().isDone()) {
-      request.connection().send(request.frame());
+  private void sendFrame(PendingRequest request) {
+    if (!request.reply().isDone()
+        && request.connection().send(request.frame())
+        && request.frame().getLedger().hasSetOutage()) {
+      unansweredChanges.add(request);
     }
   }
 }

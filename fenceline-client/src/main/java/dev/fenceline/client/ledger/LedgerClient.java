@@ -248,14 +248,16 @@ public final class LedgerClient implements AutoCloseable {
 
   private static CompletableFuture<LedgerStatus> checkConfirmation(
       int group, Outage change, LedgerStatus status) {
-    boolean isDown =
+    boolean isDown = change.getIsDown();
+    List<Outage> outages =
         status.getOutagesList().stream()
-            .anyMatch(outage -> outage.getResource().equals(change.getResource()));
-    if (isDown != change.getIsDown()) {
+            .filter(outage -> outage.getResource().equals(change.getResource()))
+            .toList();
+    if (!outages.equals(isDown ? List.of(change) : List.of())) {
       return CompletableFuture.failedFuture(
           new IOException(
-              "is_down=%s is no longer in effect: a later change has replaced it, or the shard has restarted on an older copy of its directory"
-                  .formatted(change.getIsDown())));
+              "this change to is_down=%s is not, or no longer in effect: a later change has replaced it, the connection has lost it, or the shard has restarted on an older copy of its directory. Check `external status` before you repeat it"
+                  .formatted(isDown)));
     }
     if (status.getIsOutageUnconfirmed()) {
       return CompletableFuture.failedFuture(
