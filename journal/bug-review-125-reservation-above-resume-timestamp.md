@@ -42,7 +42,14 @@ and `RestoredTimestampTest.declaresTheBoundOfARestoreUnderVersion2InTheFirstBloc
 
 **Cost.** For a journal from before such a restore, the choice covers every command up to the upgrade, also with a lower `--through-sequence`.
 
-## What stays open
+## Identity instead of a raised bound
 
-The shard learns of such a commit only from the block that applies it, and tells old commands from new ones only by their timestamps. Two tests of `RestoredCommandsTest` are expected to fail:
-`reportsAnUnsettledReservationAboveTheResumeTimestampAsUnknown` and `runsANewCommandBelowARaisedBound`.
+The raised bound skipped new commands with lower timestamps, and the shard called an unsettled reservation's command `PENDING`, because it learned of it only from the block that applied it.
+
+**Fix.** Under rules version 4, the resumption's block has a result with the fingerprints of the unsettled reservations' decisions. A group that resumed earlier declares them in its first block under version 4, and `copy-state` reads them with its bound.
+The bound is then final. Above it, the shard skips only a listed decision, and only up to the timestamps that receipts declare, so a retry of a released reservation runs.
+A flag in each `Applied` result was rejected: it would have to pass through the stored commit queue, and would come too late for `PENDING`.
+
+**Test.** `RestoredCommandsTest.reportsAnUnsettledReservationAboveTheResumeTimestampAsUnknown`, `runsANewCommandBelowARaisedBound`, and `RestoredTimestampTest.declaresTheUnsettledReservationsOnceForEachResumption`.
+
+**Cost.** One result of at most 64 KiB for each restore. Past 8,192 reservations, the timestamp rule applies and no command is `PENDING`.

@@ -18,6 +18,7 @@ membership log, and the replicas get a fork's evidence. A copy from before a rec
 
 **Cost.** `set-down` and `set-up` commit up to two blocks in an idle group. Without a quorum, or while delivery is stopped, they take effect but exit with 1, after up to 20 s.
 
-**Open.** A restore of the group discards the acknowledgement. If the shard also starts on an old copy that lacks no command, the outage is forgotten:
-`RestoredCommandsTest.executesNoCommandFromACopyThatPrecedesAnOutageAndARestore` is expected to fail. Nothing then distinguishes that copy from a current
-directory, so a fix would have to stop every shard that missed a restore.
+**After a restore.** A restore discards the acknowledgement, and nothing then distinguishes an old copy from a current directory. So from protocol version 4, a shard that missed a restore stops at its next command until a recovery covers that restore.
+`external recover` prints the outages and can change them, because a `set-down` after the start would race with the waiting commands.
+A shard that missed a restore under 0.2.0 is not stopped, since that would halt delivery in the middle of an upgrade.
+Tests: `RestoredCommandsTest.executesNoCommandFromACopyThatPrecedesAnOutageAndARestore`, and `MissedRestoreIT` on separate processes.

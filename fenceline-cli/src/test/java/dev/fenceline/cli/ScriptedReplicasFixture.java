@@ -15,9 +15,12 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.Refusal;
+import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.testkit.fixture.SampleBranch;
 import dev.fenceline.testkit.fixture.SigningGroup;
 import dev.fenceline.testkit.fixture.StreamSource;
@@ -127,5 +130,20 @@ public abstract class ScriptedReplicasFixture {
   protected CommandResult runOnCluster(Object... arguments) {
     return CommandResult.runCommand(
         Stream.concat(Arrays.stream(arguments), Stream.of("--directory", root)).toArray());
+  }
+
+  protected void pruneBlocks(long prunedSequence) {
+    StreamPage refusal =
+        StreamPage.newBuilder()
+            .setRefusal(Refusal.newBuilder().setCode(ErrorCode.DATE_OUT_OF_RETENTION))
+            .setPrunedSequence(prunedSequence)
+            .build();
+    for (StreamSource source : sources) {
+      source.setPageFilter(
+          page ->
+              page.getFromSequence() > prunedSequence
+                  ? page
+                  : refusal.toBuilder().setFromSequence(page.getFromSequence()).build());
+    }
   }
 }

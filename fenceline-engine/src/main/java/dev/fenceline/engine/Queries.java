@@ -1,7 +1,5 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.wire.GroupTimeQuery;
-import dev.fenceline.protocol.wire.GroupTimeAnswer;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
@@ -20,6 +18,8 @@ import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.GroupTimeAnswer;
+import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.HistoryRecord;

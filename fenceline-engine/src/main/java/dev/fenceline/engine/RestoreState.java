@@ -1,9 +1,5 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.wire.RestoredReservations;
-import dev.fenceline.protocol.wire.Result;
-import java.util.stream.Stream;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
@@ -19,12 +15,16 @@ import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreProgress;
 import dev.fenceline.protocol.wire.RestoreRow;
 import dev.fenceline.protocol.wire.RestoreStart;
+import dev.fenceline.protocol.wire.RestoredReservations;
+import dev.fenceline.protocol.wire.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a group knows of restores: its own, which its receipts declare, and those of other groups.
@@ -233,7 +233,8 @@ final class RestoreState {
   RestoredReservations describeReservations(Reservations reservations) {
     List<Long> fingerprints =
         selectRestoredAttempts(reservations)
-            .map(reserved -> Restores.computeFingerprint(reserved.attempt().attempt().getDecision()))
+            .map(
+                reserved -> Restores.computeFingerprint(reserved.attempt().attempt().getDecision()))
             .distinct()
             .limit(MAX_DECLARED_RESERVATIONS + 1)
             .sorted()

@@ -12,8 +12,8 @@ import java.util.List;
 
 /**
  * The results of the block under execution: one reply for each request, the verdicts that forwarded
- * votes complete, the applied effects, and then any declaration of restored reservations. It hashes each result on arrival, while the result
- * is in the processor's cache.
+ * votes complete, the applied effects, and then any declaration of restored reservations. It hashes
+ * each result on arrival, while the result is in the processor's cache.
  */
 final class ResultList {
   final List<StateMachine.OutboundResult> outboundResults = new ArrayList<>();

@@ -3,11 +3,15 @@ package dev.fenceline.engine;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.Result;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +137,30 @@ class RestoredTimestampTest {
     cluster.finalizeVerdict(1, verdict);
     assertThat(getUnboundedTimestamp()).isZero();
     assertThat(commitLine()).isGreaterThan(bound);
+  }
+
+  @Test
+  void declaresTheUnsettledReservationsOnceForEachResumption() {
+    cluster.getGroup(1).rules = RulesVersion.V4;
+    Attempt attempt = cluster.createAttempt(postLine(ACCOUNT, 1));
+    TestGroup.Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+    restoreAndReadResumeTimestamp();
+    assertThat(listDeclarations())
+        .containsExactly(List.of(Restores.computeFingerprint(attempt.getDecision())));
+
+    cluster.finalizeVerdict(1, verdict);
+    assertThat(listDeclarations()).isEmpty();
+    restoreAndReadResumeTimestamp();
+    assertThat(listDeclarations()).containsExactly(List.of());
+  }
+
+  /** Returns the fingerprints of each declaration of restored reservations in the last block. */
+  private List<List<Long>> listDeclarations() {
+    return cluster.getGroup(1).blockResults.getLast().getResultsList().stream()
+        .map(result -> KeySpace.parseRow(Result.parser(), result.toByteArray()).getRestore())
+        .filter(RestoreAnswer::hasRestoredReservations)
+        .map(answer -> answer.getRestoredReservations().getDecisionFingerprintsList())
+        .toList();
   }
 
   /**

@@ -1,29 +1,28 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.ledger.state.RestoredCommits;
-import dev.fenceline.client.stream.AppliedCursor;
-import java.util.stream.Stream;
-import java.util.Optional;
-import dev.fenceline.protocol.wire.RestoredReservations;
-import dev.fenceline.protocol.wire.RestoreAnswer;
-import dev.fenceline.protocol.wire.DecisionKey;
-import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.state.Recoveries;
 import dev.fenceline.ledger.state.Recoveries.CommandPolicy;
+import dev.fenceline.ledger.state.RestoredCommits;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoredReservations;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Divides a delivery into journal entries, each with one rule for its commands. */
 final class DeliveryPlan {

@@ -283,7 +283,9 @@ public final class GroupLedger implements Closeable {
     if (step.rule().maxSkippedTimestamp() == Long.MAX_VALUE) {
       entry.setAreCommandsSkipped(true);
     } else {
-      entry.setMaxSkippedTimestamp(step.rule().maxSkippedTimestamp()).addAllSkippedDecisions(step.rule().skippedDecisions());
+      entry
+          .setMaxSkippedTimestamp(step.rule().maxSkippedTimestamp())
+          .addAllSkippedDecisions(step.rule().skippedDecisions());
     }
     for (DeliveredBlock block : step.blocks()) {
       BlockResults results = BlockResults.parseFrom(block.encodeBlock());

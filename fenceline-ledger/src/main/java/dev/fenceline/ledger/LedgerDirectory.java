@@ -1,12 +1,6 @@
 package dev.fenceline.ledger;
 
-import org.jspecify.annotations.Nullable;
-import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.LedgerStatus;
-import dev.fenceline.protocol.wire.Receipt;
-import java.util.stream.Stream;
 import dev.fenceline.client.stream.StateCopier;
-import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.state.Recoveries;
 import dev.fenceline.ledger.storage.Journal;
@@ -16,9 +10,12 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
+import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -32,6 +29,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's data directory. Only {@link #format}, {@link #recoverGroup} and {@link #installCopy}
@@ -175,14 +174,16 @@ public final class LedgerDirectory {
    * Replaces a stopped shard's data of one group by {@code copy}, and returns its outages: those
    * that it has kept, after {@code outageChanges}. The previous directory stays under a new name.
    */
-  public List<Outage> installCopy(StateCopier.Copy copy, List<Outage> outageChanges) throws IOException {
+  public List<Outage> installCopy(StateCopier.Copy copy, List<Outage> outageChanges)
+      throws IOException {
     createRoot();
     int group = copy.state().position().getGroup();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
     GroupState state =
         GroupState.fromCopy(copy, GroupAssignments.getAssignment(config, principal, group));
-    Stream.concat(readOutages(group).stream(), outageChanges.stream()).forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
+    Stream.concat(readOutages(group).stream(), outageChanges.stream())
+        .forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
     try {
       Journal.formatAfter(replacement, state);
       new SnapshotFile(replacement).writeState(state, List.of());

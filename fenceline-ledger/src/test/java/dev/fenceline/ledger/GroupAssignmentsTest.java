@@ -1,10 +1,10 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;

@@ -1,26 +1,26 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.client.stream.StateCopier;
-import java.util.Optional;
-import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.StateCopy;
+import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.Outage;
+import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +32,8 @@ final class LedgerDirectoryTest {
       LedgerRecovery.newBuilder().setThroughSequence(9).setEndEpoch(1).build();
 
   private static final StateCopier.Copy COPY =
-      new StateCopier.Copy(new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0, 0), Optional.empty());
+      new StateCopier.Copy(
+          new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0, 0), Optional.empty());
   private static final long RESTART_EPOCH = 1_000;
 
   private LedgerDirectory ledgerDirectory;
@@ -72,8 +73,7 @@ final class LedgerDirectoryTest {
 
   @Test
   void marksARecoveryThatSupersedesAnUnfinishedOneOfAnEarlierRelease() throws IOException {
-    ledgerDirectory.recoverGroup(
-        0, new RecoveryRequest(false, 9, null, true, List.of()));
+    ledgerDirectory.recoverGroup(0, new RecoveryRequest(false, 9, null, true, List.of()));
     assertThat(recoverGroup(true).getHasLostEntries()).isTrue();
   }
 
@@ -176,7 +176,8 @@ final class LedgerDirectoryTest {
   }
 
   private LedgerRecovery recoverGroup(boolean keepsIntactPrefix) throws IOException {
-    ledgerDirectory.recoverGroup(0, new RecoveryRequest(false, 9, createHead(9).build(), keepsIntactPrefix, List.of()));
+    ledgerDirectory.recoverGroup(
+        0, new RecoveryRequest(false, 9, createHead(9).build(), keepsIntactPrefix, List.of()));
     return readLastRecovery();
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.RecordingConnection;
+import dev.fenceline.doubles.StoppedScheduler;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -11,7 +12,6 @@ import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
 import java.io.IOException;
@@ -68,25 +68,5 @@ class LedgerEndpointTest {
     endpoint.onFrame(connection, request.build());
 
     assertThat(workerTasks).hasSize(1);
-  }
-
-  private static final class StoppedScheduler implements Scheduler {
-    @Override
-    public long getMonotonicNanos() {
-      return 0;
-    }
-
-    @Override
-    public long getWallClockMillis() {
-      return 0;
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-      return () -> {};
-    }
-
-    @Override
-    public void execute(Runnable task) {}
   }
 }

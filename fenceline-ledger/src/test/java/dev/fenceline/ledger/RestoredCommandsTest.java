@@ -1,11 +1,5 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.client.stream.StateCopier;
-import dev.fenceline.protocol.wire.RestoredReservations;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.stream.Stream;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_EXECUTED;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_PENDING;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_UNKNOWN;
@@ -17,6 +11,7 @@ import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.ledger.CommandPacker;
+import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
@@ -24,6 +19,7 @@ import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.ledger.storage.SnapshotFile;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
@@ -34,20 +30,22 @@ import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoredReservations;
 import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Command N has the commit timestamp N. The restore keeps command 1 and imports command 2, a
@@ -58,6 +56,8 @@ final class RestoredCommandsTest {
   private static final DecisionKey DECISION =
       DecisionKey.newBuilder().setHome("T01/quay").setName("lift").build();
   private static final DecisionKey OTHER_DECISION = DECISION.toBuilder().setName("open").build();
+  private static final DecisionKey RELEASED_DECISION =
+      DECISION.toBuilder().setName("retry").build();
   private static final long RESTART_EPOCH = 1_000;
   private static final List<DeliveredBlock> BLOCKS =
       List.of(
@@ -76,14 +76,20 @@ final class RestoredCommandsTest {
           createBlock(createRestoredReceipt(4).setUnboundedCommitTimestamp(3), createCommand(3)),
           BLOCKS.get(4));
 
-  /** The same under rules version 4, whose resumption names the decision of command 3. */
+  /**
+   * The same under rules version 4, whose resumption names the reservations. Command 4 is the retry
+   * of a released one.
+   */
   private static final List<DeliveredBlock> DECLARED_BLOCKS =
       List.of(
           BLOCKS.get(0),
           BLOCKS.get(1),
-          createBlock(createRestoredReceipt(3), createResumption(2), declareReservations(DECISION)),
+          createBlock(
+              createRestoredReceipt(3),
+              createResumption(2),
+              declareReservations(DECISION, RELEASED_DECISION)),
           UNBOUNDED_BLOCKS.get(3),
-          BLOCKS.get(4));
+          createBlock(createRestoredReceipt(5), createCommand(4, RELEASED_DECISION)));
 
   private Path directory;
   private GroupLedger ledger;
@@ -349,7 +355,6 @@ final class RestoredCommandsTest {
     assertThat(readState(CRANE, OTHER_DECISION, 3)).isEqualTo(COMMAND_PENDING);
   }
 
-  /** Command 4 has the same decision, as the retry of a released reservation does. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void skipsADeclaredReservationOnlyAtItsDeclaredTimestamp(boolean isRestoredAgain)
@@ -363,8 +368,8 @@ final class RestoredCommandsTest {
     }
     assertThat(readStates().get(2)).isEqualTo(COMMAND_UNKNOWN);
     applyBlocks(DECLARED_BLOCKS.subList(3, 5));
-    assertThat(readStates())
-        .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
+    assertThat(readStates().subList(0, 3)).containsOnly(COMMAND_UNKNOWN);
+    assertThat(readState(CRANE, RELEASED_DECISION, 4)).isEqualTo(COMMAND_EXECUTED);
   }
 
   /** The shard has run new commands since then, so the upgrade does not stop it. */
@@ -391,7 +396,8 @@ final class RestoredCommandsTest {
         List.of(createBlock(createRestoredReceipt(3), createResumption(2), declaration.build())));
     assertThat(readStates()).containsOnly(COMMAND_UNKNOWN);
     applyBlocks(DECLARED_BLOCKS.subList(3, 5));
-    assertThat(readStates()).endsWith(COMMAND_UNKNOWN, COMMAND_EXECUTED);
+    assertThat(readStates().get(2)).isEqualTo(COMMAND_UNKNOWN);
+    assertThat(readState(CRANE, RELEASED_DECISION, 4)).isEqualTo(COMMAND_EXECUTED);
   }
 
   @Test
@@ -409,7 +415,11 @@ final class RestoredCommandsTest {
     Result.Builder reserved = createCommand(1).toBuilder();
     byte[] part =
         PartCodec.encodePart(List.of(new Effect.ExternalCommand("T01/quay/gate", "open")));
-    reserved.getAppliedBuilder().setDecision(OTHER_DECISION).setCommitTimestamp(10).setPart(ByteString.copyFrom(part));
+    reserved
+        .getAppliedBuilder()
+        .setDecision(OTHER_DECISION)
+        .setCommitTimestamp(10)
+        .setPart(ByteString.copyFrom(part));
     Result.Builder command = createCommand(3).toBuilder();
     command.getAppliedBuilder().setCommitTimestamp(commitTimestamp);
     addRecovery(1, RESTART_EPOCH, true);
@@ -417,7 +427,8 @@ final class RestoredCommandsTest {
     applyBlocks(BLOCKS.subList(0, 2));
     applyBlocks(
         List.of(
-            createBlock(createRestoredReceipt(3), createResumption(2), declareReservations(OTHER_DECISION)),
+            createBlock(
+                createRestoredReceipt(3), createResumption(2), declareReservations(OTHER_DECISION)),
             createBlock(createRestoredReceipt(4).setUnboundedCommitTimestamp(10), reserved.build()),
             createBlock(createRestoredReceipt(5), command.build())));
     assertThat(readState("T01/quay/gate", OTHER_DECISION, 10)).isEqualTo(COMMAND_UNKNOWN);
@@ -476,12 +487,15 @@ final class RestoredCommandsTest {
     startFromCopy(maxCommitTimestamp, Optional.empty());
   }
 
-  private void startFromCopy(long maxCommitTimestamp, Optional<RestoredReservations> reservations) throws IOException {
+  private void startFromCopy(long maxCommitTimestamp, Optional<RestoredReservations> reservations)
+      throws IOException {
     ledger.close();
     directory = directory.resolveSibling("copy");
     var copy =
         new StateCopy(BLOCKS.get(2).getPosition(), List.of(), maxCommitTimestamp, RESTART_EPOCH, 3);
-    GroupState state = GroupState.fromCopy(new StateCopier.Copy(copy, reservations), LedgerAssignment.getDefaultInstance());
+    GroupState state =
+        GroupState.fromCopy(
+            new StateCopier.Copy(copy, reservations), LedgerAssignment.getDefaultInstance());
     Journal.formatAfter(directory, state);
     new SnapshotFile(directory).writeState(state, List.of());
     ledger = createLedger();
@@ -534,16 +548,21 @@ final class RestoredCommandsTest {
     result
         .getRestoreBuilder()
         .getRestoredReservationsBuilder()
-        .addAllDecisionFingerprints(Stream.of(decisions).map(Restores::computeFingerprint).toList());
+        .addAllDecisionFingerprints(
+            Stream.of(decisions).map(Restores::computeFingerprint).toList());
     return result.build();
   }
 
   private static Result createCommand(long number) {
+    return createCommand(number, DECISION);
+  }
+
+  private static Result createCommand(long number, DecisionKey decision) {
     Result.Builder result = Result.newBuilder();
     byte[] part = PartCodec.encodePart(List.of(new Effect.ExternalCommand(CRANE, "lift")));
     result
         .getAppliedBuilder()
-        .setDecision(DECISION)
+        .setDecision(decision)
         .setBranchId(ByteString.copyFrom(new byte[32]))
         .setCommitTimestamp(number)
         .setPart(ByteString.copyFrom(part))
@@ -554,7 +573,9 @@ final class RestoredCommandsTest {
   private static DeliveredBlock createBlock(Receipt.Builder receipt, Result... results) {
     return new VerifiedBlock(
         new StreamBlock(
-            receipt.build(), receipt.build().toByteString(), Stream.of(results).map(Result::toByteString).toList()),
+            receipt.build(),
+            receipt.build().toByteString(),
+            Stream.of(results).map(Result::toByteString).toList()),
         0,
         null);
   }

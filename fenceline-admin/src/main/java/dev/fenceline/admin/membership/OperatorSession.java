@@ -15,7 +15,6 @@ import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Keyring;
-import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
@@ -31,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +103,11 @@ public final class OperatorSession implements AutoCloseable {
    *     directory from signing until this session closes.
    */
   public void fetchChanges(boolean isExclusive) throws IOException, InterruptedException {
-    var request = StatusRequest.newBuilder().setAcquireMembershipLock(isExclusive).setIncludeTerminals(isExclusive).build();
+    var request =
+        StatusRequest.newBuilder()
+            .setAcquireMembershipLock(isExclusive)
+            .setIncludeTerminals(isExclusive)
+            .build();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       List<Map<Integer, ReplicaStatus>> groups = waitForQuorumStatuses(request);

@@ -34,7 +34,8 @@ final class ReplicaTerminals {
     if (change.hasTerminal()) {
       GroupConfig.FixedEntry added =
           GroupConfigs.createTerminalEntry(changed, change.getTerminal().getName());
-      if (matchesHonestReplica(groups, entries -> hasKey(entries, added) && !entries.contains(added))) {
+      if (matchesHonestReplica(
+          groups, entries -> hasKey(entries, added) && !entries.contains(added))) {
         throw new ConfigException(
             "the replicas have %s with other groups or zones than %s, so nothing is signed. Copy that terminal from a replica's cluster file to %s"
                 .formatted(added.getKey(), added.getValue(), directory.getClusterFile()));
@@ -51,7 +52,8 @@ final class ReplicaTerminals {
     }
   }
 
-  private static boolean hasKey(List<GroupConfig.FixedEntry> entries, GroupConfig.FixedEntry entry) {
+  private static boolean hasKey(
+      List<GroupConfig.FixedEntry> entries, GroupConfig.FixedEntry entry) {
     return entries.stream().anyMatch(other -> other.getKey().equals(entry.getKey()));
   }
 

@@ -1,6 +1,5 @@
 package dev.fenceline.admin.receipt;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Extends a {@link ReceiptFile} from the group's verified stream. */
@@ -49,8 +49,8 @@ public final class ReceiptDownload {
   }
 
   /**
-   * Saves the receipts again from the first gap after {@code afterSequence}, such as a damaged line.
-   * It saves nothing if the replicas have pruned that block.
+   * Saves the receipts again from the first gap after {@code afterSequence}, such as a damaged
+   * line. It saves nothing if the replicas have pruned that block.
    */
   static void fillGap(ClusterDirectory directory, int group, long afterSequence, Duration timeout)
       throws IOException, InterruptedException {

@@ -1,10 +1,8 @@
 package dev.fenceline.cli.ledger;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.cli.Failures;
-import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
@@ -63,15 +61,19 @@ final class CopyStateCommand implements Callable<Integer> {
     StateCopier.Copy copy =
         NettyClients.readState(
             directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT, TIME_QUERY);
-    List<Outage> outages = new LedgerDirectory(directory, options.getShard()).installCopy(copy, options.listOutageChanges(directory, group));
+    List<Outage> outages =
+        new LedgerDirectory(directory, options.getShard())
+            .installCopy(copy, options.listOutageChanges(directory, group));
     spec.commandLine()
         .getOut()
         .println(
-            LedgerJson.addOutages(Json.MAPPER
-                .createObjectNode()
-                .put("group", group)
-                .put("sequence", copy.state().position().getSequence())
-                .put("resource_count", copy.state().resources().size())
-                .put("outage_count", outages.size()), outages));
+            LedgerJson.addOutages(
+                Json.MAPPER
+                    .createObjectNode()
+                    .put("group", group)
+                    .put("sequence", copy.state().position().getSequence())
+                    .put("resource_count", copy.state().resources().size())
+                    .put("outage_count", outages.size()),
+                outages));
   }
 }

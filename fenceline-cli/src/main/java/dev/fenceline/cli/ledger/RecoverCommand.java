@@ -1,20 +1,18 @@
 package dev.fenceline.cli.ledger;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
-import dev.fenceline.protocol.wire.LedgerStatus;
-import dev.fenceline.protocol.wire.CommitProof;
-import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.HeadKind;
 import dev.fenceline.ledger.LedgerDirectory;
+import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
-import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -73,12 +71,14 @@ final class RecoverCommand implements Callable<Integer> {
         spec.commandLine()
             .getOut()
             .println(
-                LedgerJson.addOutages(Json.MAPPER
-                    .createObjectNode()
-                    .put("group", group)
-                    .put("kept_sequence", status.getSequence())
-                    .put("through_sequence", request.throughSequence())
-                    .put("skips_commands", request.skipsCommands()), status.getOutagesList()));
+                LedgerJson.addOutages(
+                    Json.MAPPER
+                        .createObjectNode()
+                        .put("group", group)
+                        .put("kept_sequence", status.getSequence())
+                        .put("through_sequence", request.throughSequence())
+                        .put("skips_commands", request.skipsCommands()),
+                    status.getOutagesList()));
       }
     }
     spec.commandLine()

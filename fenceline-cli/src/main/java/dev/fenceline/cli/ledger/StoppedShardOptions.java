@@ -1,18 +1,16 @@
 package dev.fenceline.cli.ledger;
 
-import dev.fenceline.protocol.Names;
-import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.wire.Outage;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.ProcessFile;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.transport.NettyNode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -82,9 +80,14 @@ final class StoppedShardOptions {
 
   private List<Outage> listOutageChanges() {
     List<Outage> changes = new ArrayList<>();
-    downResources.forEach(resource ->
+    downResources.forEach(
+        resource ->
             changes.add(
-                Outage.newBuilder().setResource(resource).setIsDown(true).setReason(reason).build()));
+                Outage.newBuilder()
+                    .setResource(resource)
+                    .setIsDown(true)
+                    .setReason(reason)
+                    .build()));
     upResources.forEach(resource -> changes.add(Outage.newBuilder().setResource(resource).build()));
     return changes;
   }

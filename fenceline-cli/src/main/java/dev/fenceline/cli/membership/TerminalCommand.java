@@ -5,7 +5,6 @@ import dev.fenceline.protocol.AmbiguousNames;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.TerminalAddition;
 import java.io.IOException;

@@ -204,7 +204,7 @@ class RestoreIT {
     assertThat(exitCode).succeedsWithin(TIMEOUT).isEqualTo(0);
   }
 
-  /** A restarted shard that has run every lost command needs no choice about them. */
+  /** A restarted shard that has run every lost command stops only at a new one. */
   private void resumeAnIntactShardWithoutADeclaration() throws Exception {
     commitBranch(0, "delivered", createCommand(0, "before the restore"));
     commitTransfers(1);
@@ -218,7 +218,14 @@ class RestoreIT {
         .contains("its data may be an old copy")
         .doesNotContain("MISSING");
     subscribeAgain();
+    commitTransfers(1);
+    assertHealthy();
     commitBranch(0, "new", createCommand(0, "after the restore"));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> runCommand("external", "status").output().contains("COMMANDS_UNCERTAIN"));
+    cluster.stopMember(LEDGER);
+    startLedgerWithCurrentData();
     commitTransfers(1);
     assertHealthy();
     assertThat(runCommand("external", "record", "--group=0").getOutput())

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore has cut 41 blocks back to 2, and a pin from before rules version 3 follows. */
 class OlderPinsIT extends ScriptedReplicasFixture {

@@ -10,11 +10,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Refusal;
-import dev.fenceline.protocol.wire.StreamPage;
-import dev.fenceline.testkit.fixture.StreamSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,18 +103,7 @@ class ReceiptFileIT extends ScriptedReplicasFixture {
     IntStream.range(0, 3).forEach(_ -> group.appendBlock());
     saveReceipts(Duration.ofMinutes(1));
     IntStream.range(0, 3).forEach(_ -> group.appendBlock());
-    StreamPage refusal =
-        StreamPage.newBuilder()
-            .setRefusal(Refusal.newBuilder().setCode(ErrorCode.DATE_OUT_OF_RETENTION))
-            .setPrunedSequence(prunedSequence)
-            .build();
-    for (StreamSource source : sources) {
-      source.setPageFilter(
-          page ->
-              page.getFromSequence() > prunedSequence
-                  ? page
-                  : refusal.toBuilder().setFromSequence(page.getFromSequence()).build());
-    }
+    pruneBlocks(prunedSequence);
 
     assertThat(saveReceipts(Duration.ofMinutes(1))).endsWith(expectedEnd);
     var file = new ReceiptFile(directory.withConfig(pinReceipt(6)), 0);

@@ -144,6 +144,7 @@ class RestoredReceiptsIT extends ScriptedReplicasFixture {
     List<String> lines = new ArrayList<>(Files.readAllLines(file));
     lines.remove(2);
     Files.write(file, lines);
+    pruneBlocks(2);
 
     assertThatThrownBy(
             () ->

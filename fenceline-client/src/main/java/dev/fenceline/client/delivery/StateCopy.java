@@ -38,6 +38,7 @@ public record StateCopy(
   public static StateCopy readState(
       Path directory, Principal principal, int group, Duration timeout) {
     return NettyClients.readState(
-        directory, principal, group, timeout, GroupTimeQuery.getDefaultInstance()).state();
+            directory, principal, group, timeout, GroupTimeQuery.getDefaultInstance())
+        .state();
   }
 }

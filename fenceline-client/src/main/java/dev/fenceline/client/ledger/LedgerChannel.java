@@ -1,7 +1,5 @@
 package dev.fenceline.client.ledger;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.runtime.Connection;
@@ -17,8 +15,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -46,11 +46,11 @@ final class LedgerChannel implements Endpoint {
 
   void sendRequest(
       Principal shard,
-      LedgerRequest.Builder request,
+      LedgerRequest.Builder message,
       Duration timeout,
       CompletableFuture<LedgerReply> reply) {
     long requestId = ++lastRequestId;
-    Frame frame = Frame.newBuilder().setLedger(request.setRequestId(requestId)).build();
+    Frame frame = Frame.newBuilder().setLedger(message.setRequestId(requestId)).build();
     Connection connection = environment.network().getConnection(shard);
     var request = new PendingRequest(connection, frame, reply);
     requests.put(requestId, request);

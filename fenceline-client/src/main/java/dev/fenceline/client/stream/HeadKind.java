@@ -6,6 +6,9 @@ public enum HeadKind {
   APPLIED,
   /** Every block that was certified before the query. */
   CERTIFIED,
-  /** Like {@link #CERTIFIED}, also in a restored group that awaits the operator. The position has its proof, whose receipt declares the restores. */
+  /**
+   * Like {@link #CERTIFIED}, also in a restored group that awaits the operator. The position has
+   * its proof, whose receipt declares the restores.
+   */
   CERTIFIED_OR_SUSPENDED
 }

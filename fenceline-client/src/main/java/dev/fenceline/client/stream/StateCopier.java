@@ -1,6 +1,5 @@
 package dev.fenceline.client.stream;
 
-import dev.fenceline.protocol.wire.RestoredReservations;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.DeliveredBranch;
@@ -20,6 +19,7 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceListQuery;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.RestoredReservations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,8 @@ public final class StateCopier {
   public Copy copyState() {
     if (consumer.readCertifiedHead(group, timeout).join().getSequence() == 0) {
       // Until its first block, a group has rules version 1, which refuses the queries below.
-      return new Copy(new StateCopy(Position.createStart(group), List.of(), 0, 0, 0), Optional.empty());
+      return new Copy(
+          new StateCopy(Position.createStart(group), List.of(), 0, 0, 0), Optional.empty());
     }
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
@@ -138,13 +139,16 @@ public final class StateCopier {
                     List.copyOf(resource.leasesByStart.values()),
                     false,
                     Optional.empty())));
-    return new Copy(new StateCopy(
-        end,
-        List.copyOf(states),
-        time.getTimestamp(),
-        restartEpoch,
-        getMaxRestoredTimestamp(group, time)),
- time.hasRestoredReservations() ? Optional.of(time.getRestoredReservations()) : Optional.empty());
+    return new Copy(
+        new StateCopy(
+            end,
+            List.copyOf(states),
+            time.getTimestamp(),
+            restartEpoch,
+            getMaxRestoredTimestamp(group, time)),
+        time.hasRestoredReservations()
+            ? Optional.of(time.getRestoredReservations())
+            : Optional.empty());
   }
 
   /**

@@ -1,11 +1,11 @@
 package dev.fenceline.ledger.state;
 
-import dev.fenceline.client.stream.StateCopier;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;

@@ -1,10 +1,10 @@
 package dev.fenceline.ledger.state;
 
-import dev.fenceline.protocol.wire.CommandQuery;
-import dev.fenceline.protocol.wire.DecisionKey;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.Receipt;

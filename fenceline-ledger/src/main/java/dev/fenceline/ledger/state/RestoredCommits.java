@@ -1,7 +1,7 @@
 package dev.fenceline.ledger.state;
 
-import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.RestoredReservations;
 import dev.fenceline.protocol.wire.UnverifiedRestore;
