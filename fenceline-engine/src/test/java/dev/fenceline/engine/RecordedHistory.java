@@ -31,7 +31,11 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
    * @param invalidSignatures the signer's name, message and signature of each failed verification
    * @param stateDigest the SHA-256 of all keys and values; empty unless the block has a checkpoint
    */
-  record Block(StateMachine.BlockInput input, List<ByteString> invalidSignatures, Receipt receipt, ByteString stateDigest) {}
+  record Block(
+      StateMachine.BlockInput input,
+      List<ByteString> invalidSignatures,
+      Receipt receipt,
+      ByteString stateDigest) {}
 
   private interface ValueReader<T> {
     T readValue() throws IOException;
@@ -66,36 +70,62 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
   }
 
   private static ClusterConfig readConfig(CodedInputStream input) throws IOException {
-    var config = new ClusterConfig(input.readBytes(), "", input.readInt32(),
-        readMap(input, () -> Principal.decode(input.readInt32()), () -> readMember(input)),
-        readMap(input, input::readString, () -> readTerminal(input)),
-        readMap(input, () -> Setting.valueOf(input.readString()), input::readInt64));
-    return MembershipChanges.applyChanges(config.withInitialProtocolVersion(ProtocolVersion.V3),
+    var config =
+        new ClusterConfig(
+            input.readBytes(),
+            "",
+            input.readInt32(),
+            readMap(input, () -> Principal.decode(input.readInt32()), () -> readMember(input)),
+            readMap(input, input::readString, () -> readTerminal(input)),
+            readMap(input, () -> Setting.valueOf(input.readString()), input::readInt64));
+    return MembershipChanges.applyChanges(
+        config.withInitialProtocolVersion(ProtocolVersion.V3),
         readList(input, () -> SignedChange.parseFrom(input.readBytes())));
   }
 
   private static ClusterConfig.Member readMember(CodedInputStream input) throws IOException {
-    return new ClusterConfig.Member(input.readBytes(), "", 0, 0, Set.copyOf(readList(input, input::readString)), readList(input, input::readInt32));
+    return new ClusterConfig.Member(
+        input.readBytes(),
+        "",
+        0,
+        0,
+        Set.copyOf(readList(input, input::readString)),
+        readList(input, input::readInt32));
   }
 
   private static ClusterConfig.Terminal readTerminal(CodedInputStream input) throws IOException {
-    return new ClusterConfig.Terminal(readList(input, input::readInt32), readMap(input, input::readString, input::readInt32));
+    return new ClusterConfig.Terminal(
+        readList(input, input::readInt32), readMap(input, input::readString, input::readInt32));
   }
 
-  private static Block readBlock(CodedInputStream input, ClusterConfig config, int group) throws IOException {
+  private static Block readBlock(CodedInputStream input, ClusterConfig config, int group)
+      throws IOException {
     return new Block(
-        new StateMachine.BlockInput(input.readInt64(), input.readInt64(), input.readInt64(), input.readBytes(),
-            readList(input, () -> ParsedBatch.parseCertifiedBatch(config, group, SignedBatch.parseFrom(input.readBytes()))),
-            readList(input, input::readByteArray), parseGroupConfig(input.readBytes()),
-            RulesVersion.decodeVersion(input.readInt32()), input.readInt64()),
-        readList(input, input::readBytes), Receipt.parseFrom(input.readBytes()), input.readBytes());
+        new StateMachine.BlockInput(
+            input.readInt64(),
+            input.readInt64(),
+            input.readInt64(),
+            input.readBytes(),
+            readList(
+                input,
+                () ->
+                    ParsedBatch.parseCertifiedBatch(
+                        config, group, SignedBatch.parseFrom(input.readBytes()))),
+            readList(input, input::readByteArray),
+            parseGroupConfig(input.readBytes()),
+            RulesVersion.decodeVersion(input.readInt32()),
+            input.readInt64()),
+        readList(input, input::readBytes),
+        Receipt.parseFrom(input.readBytes()),
+        input.readBytes());
   }
 
   private static GroupConfig parseGroupConfig(ByteString bytes) throws IOException {
     return bytes.isEmpty() ? null : GroupConfig.parseFrom(bytes);
   }
 
-  private static <T> List<T> readList(CodedInputStream input, ValueReader<T> reader) throws IOException {
+  private static <T> List<T> readList(CodedInputStream input, ValueReader<T> reader)
+      throws IOException {
     List<T> values = new ArrayList<>();
     for (int remaining = input.readInt32(); remaining > 0; remaining--) {
       values.add(reader.readValue());
@@ -103,7 +133,9 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
     return values;
   }
 
-  private static <K, V> Map<K, V> readMap(CodedInputStream input, ValueReader<K> keyReader, ValueReader<V> valueReader) throws IOException {
+  private static <K, V> Map<K, V> readMap(
+      CodedInputStream input, ValueReader<K> keyReader, ValueReader<V> valueReader)
+      throws IOException {
     Map<K, V> entries = new LinkedHashMap<>();
     for (int remaining = input.readInt32(); remaining > 0; remaining--) {
       entries.put(keyReader.readValue(), valueReader.readValue());

@@ -39,17 +39,23 @@ class ReleasedCorpusTest {
     }
 
     @Override
-    public boolean verify(Principal signer, Domain domain, ByteString message, ByteString signature) {
-      return !invalidSignatures.contains(ByteString.copyFromUtf8(signer.toString()).concat(message).concat(signature));
+    public boolean verify(
+        Principal signer, Domain domain, ByteString message, ByteString signature) {
+      return !invalidSignatures.contains(
+          ByteString.copyFromUtf8(signer.toString()).concat(message).concat(signature));
     }
   }
 
   @TestFactory
   Stream<DynamicTest> replaysWithTheReleasedReceiptsAndRows() throws IOException {
-    List<RecordedHistory> histories = RecordedHistory.readCorpus(Path.of("src/test/corpus/0.2.0.gz"));
+    List<RecordedHistory> histories =
+        RecordedHistory.readCorpus(Path.of("src/test/corpus/0.2.0.gz"));
     assertThat(histories).isNotEmpty();
     return IntStream.range(0, histories.size())
-        .mapToObj(index -> DynamicTest.dynamicTest("history " + index, () -> replayHistory(histories.get(index))));
+        .mapToObj(
+            index ->
+                DynamicTest.dynamicTest(
+                    "history " + index, () -> replayHistory(histories.get(index))));
   }
 
   private static void replayHistory(RecordedHistory history) throws NoSuchAlgorithmException {
@@ -62,7 +68,9 @@ class ReleasedCorpusTest {
       long sequence = block.input().sequence();
       keyring.invalidSignatures().addAll(block.invalidSignatures());
       StateMachine.BlockOutput output = engine.executeBlock(block.input());
-      assertThat(engine.getLastReceipt()).as(() -> "the receipt of the results " + parseResults(output)).isEqualTo(block.receipt());
+      assertThat(engine.getLastReceipt())
+          .as(() -> "the receipt of the results " + parseResults(output))
+          .isEqualTo(block.receipt());
       ByteString stateDigest = ByteString.EMPTY;
       if (output.checkpoint() != null) {
         output.checkpoint().writeTo(store);
@@ -72,15 +80,21 @@ class ReleasedCorpusTest {
           engine = new Engine(history.config(), history.group(), verifier, store, 0);
         }
       }
-      assertThat(stateDigest).as("the digest of the rows at sequence=%d", sequence).isEqualTo(block.stateDigest());
+      assertThat(stateDigest)
+          .as("the digest of the rows at sequence=%d", sequence)
+          .isEqualTo(block.stateDigest());
     }
   }
 
   private static List<Result> parseResults(StateMachine.BlockOutput output) {
-    return output.results().getResultsList().stream().limit(20).map(bytes -> KeySpace.parseRow(Result.parser(), bytes.toByteArray())).toList();
+    return output.results().getResultsList().stream()
+        .limit(20)
+        .map(bytes -> KeySpace.parseRow(Result.parser(), bytes.toByteArray()))
+        .toList();
   }
 
-  private static ByteString computeStateDigest(MemoryStateReader store) throws NoSuchAlgorithmException {
+  private static ByteString computeStateDigest(MemoryStateReader store)
+      throws NoSuchAlgorithmException {
     MessageDigest digest = MessageDigest.getInstance("SHA-256");
     store.listKeysAndValues().forEach(bytes -> digest.update(bytes.asReadOnlyByteBuffer()));
     return ByteString.copyFrom(digest.digest());

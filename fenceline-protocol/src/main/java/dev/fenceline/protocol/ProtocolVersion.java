@@ -57,6 +57,11 @@ public enum ProtocolVersion {
         .formatted(feature, getNumber(), getNumber());
   }
 
+  /** Returns whether a replica that supports this version knows {@code include_peer_versions}. */
+  public boolean reportsPeerVersions() {
+    return isAtLeast(V4);
+  }
+
   /** Returns whether files and a group's configuration state the version. 0.2.0 refuses those. */
   public boolean isRecorded() {
     return isAtLeast(V4);

@@ -1,6 +1,7 @@
 package dev.fenceline.transport;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Frame;
@@ -43,6 +44,11 @@ abstract class AbstractConnection implements Connection, Session.Owner {
   @Override
   public boolean isConnected() {
     return session != null && session.isOpen();
+  }
+
+  @Override
+  public ProtocolVersion getSupportedVersion() {
+    return session == null ? ProtocolVersion.V3 : session.getSupportedVersion();
   }
 
   @Override

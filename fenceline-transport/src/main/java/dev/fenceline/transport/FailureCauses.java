@@ -13,6 +13,9 @@ final class FailureCauses {
   static final String UNRESOLVED = "its host name does not resolve";
   static final String NO_SOCKET = "this process cannot open another socket";
 
+  static final String EARLIER_RELEASE =
+      "the peer runs an earlier release, which lacks the cluster's protocol version";
+
   private FailureCauses() {}
 
   /** {@code wasEstablished} says whether the peer had accepted this node's greeting. */

@@ -119,7 +119,10 @@ final class PersistentConnection extends AbstractConnection {
     } else {
       return;
     }
-    String cause = FailureCauses.describeClosure(session, session.equals(getSession()));
+    String cause =
+        session.lacksProtocolVersion()
+            ? FailureCauses.EARLIER_RELEASE
+            : FailureCauses.describeClosure(session, session.equals(getSession()));
     if (!cause.equals(failureCause)) {
       failureCause = cause;
       context.logClosure(peer.toString(), session);

@@ -2,6 +2,7 @@ package dev.fenceline.transport;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.limit.FrameLimits;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SenderRole;
@@ -67,6 +68,7 @@ final class Session extends ByteToMessageDecoder {
   private long incompleteInputBytes;
   private long chargedBytes;
   private SenderRole peerRole = SenderRole.SENDER_ROLE_UNSPECIFIED;
+  private ProtocolVersion supportedVersion = ProtocolVersion.V3;
   private TimeSlice timeSlice;
   private boolean isInputPaused;
   private int ticksSinceRead;
@@ -170,6 +172,14 @@ final class Session extends ByteToMessageDecoder {
   /** Returns the name in the peer's certificate, or null during the handshake. */
   @Nullable String getPeerName() {
     return authenticator.getPeerName();
+  }
+
+  ProtocolVersion getSupportedVersion() {
+    return supportedVersion;
+  }
+
+  boolean lacksProtocolVersion() {
+    return getPeerName() != null && !supportedVersion.isAtLeast(changes.getProtocolVersion());
   }
 
   Channel getChannel() {
@@ -441,6 +451,7 @@ final class Session extends ByteToMessageDecoder {
       throws SSLPeerUnverifiedException {
     if (event instanceof SslHandshakeCompletionEvent completion && !isClosed) {
       if (completion.isSuccess()) {
+        supportedVersion = TlsContext.getSupportedVersion(tls);
         owner.onHandshake(this, authenticator.finishHandshake(tls.engine()));
       } else {
         closeWithFailure(completion.cause());

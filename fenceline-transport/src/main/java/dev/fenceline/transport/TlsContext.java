@@ -1,9 +1,11 @@
 package dev.fenceline.transport;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Pem;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -24,6 +26,9 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class TlsContext {
   private static final String PROTOCOL = "TLSv1.3";
   private static final String SUBJECT_PREFIX = "CN=";
+
+  /** An ALPN name. Release 0.2.0 ignores it, and announces none. */
+  private static final String VERSION_4_NAME = "fenceline/4";
 
   private record Contexts(X509Certificate certificate, SslContext client, SslContext server) {}
 
@@ -54,6 +59,13 @@ final class TlsContext {
     // Session has one timeout for the handshake and the greeting together.
     handler.setHandshakeTimeoutMillis(0);
     return handler;
+  }
+
+  /** Returns the highest version that both sides of a completed handshake support. */
+  static ProtocolVersion getSupportedVersion(SslHandler handler) {
+    return VERSION_4_NAME.equals(handler.applicationProtocol())
+        ? ProtocolVersion.V4
+        : ProtocolVersion.V3;
   }
 
   /** Call it after the handshake. */
@@ -95,6 +107,12 @@ final class TlsContext {
       return builder
           .sslProvider(SslProvider.OPENSSL)
           .protocols(PROTOCOL)
+          .applicationProtocolConfig(
+              new ApplicationProtocolConfig(
+                  ApplicationProtocolConfig.Protocol.ALPN,
+                  ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                  ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                  VERSION_4_NAME))
           // The store exists only in memory. PKCS12 would run PBKDF2 on each access to the key.
           .keyStoreType("JKS")
           .trustManager(authority)

@@ -2,6 +2,7 @@ package dev.fenceline.admin.audit;
 
 import dev.fenceline.client.stream.FragmentAssembler;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
@@ -44,6 +45,18 @@ public final class ReplicaProbe implements Endpoint {
     Frame request = Frame.newBuilder().setStatus(statusRequest).build();
     return exchangeFrames(replica, request, Frame.KindCase.STATUS_REPLY)
         .thenApply(reply -> reply.map(Frame::getStatusReply));
+  }
+
+  /** Completes with the version that the replica has announced, or nothing if it is silent. */
+  public CompletableFuture<Optional<ProtocolVersion>> readSupportedVersion(Principal replica) {
+    return readStatus(replica)
+        .thenApplyAsync(
+            reply ->
+                reply
+                    .map(_ -> environment.network().getConnection(replica))
+                    .filter(Connection::isConnected)
+                    .map(Connection::getSupportedVersion),
+            environment.scheduler()::execute);
   }
 
   /** Completes with nothing if the replica is silent, or sends an invalid fragment. */

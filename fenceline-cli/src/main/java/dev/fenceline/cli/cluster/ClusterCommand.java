@@ -1,5 +1,6 @@
 package dev.fenceline.cli.cluster;
 
+import dev.fenceline.cli.membership.FinalizeUpgradeCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the commands that create and run a cluster. */
@@ -13,6 +14,9 @@ import picocli.CommandLine.Command;
       StopCommand.class,
       StatusCommand.class,
       HealthCommand.class,
+      PrepareRestartCommand.class,
+      UpgradeStatusCommand.class,
+      FinalizeUpgradeCommand.class,
       ReplaceHostCommand.class
     })
 public final class ClusterCommand {}

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Principal.Role;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -60,11 +61,23 @@ final class StatusPrinter {
       output.println(Json.formatIndented(formatJson()));
     } else {
       printTable(output);
+      if (getProtocolVersion() != ProtocolVersion.LATEST) {
+        output.printf(
+            "The cluster runs protocol version %d. %s.%n",
+            getProtocolVersion().getNumber(),
+            ProtocolVersion.LATEST.describeRequirement("Each new feature"));
+      }
     }
+  }
+
+  /** The status requests may have added changes to the directory's files. */
+  private ProtocolVersion getProtocolVersion() {
+    return directory.reloadFiles().getConfig().getProtocolVersion();
   }
 
   private ObjectNode formatJson() {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("protocol_version", getProtocolVersion().getNumber());
     Optional<Principal> gateway = listMembers(Role.COORDINATOR).stream().findFirst();
     json.put("gateway_url", gateway.map(this::getGatewayUrl).orElse(null));
     json.put(

@@ -34,6 +34,7 @@ final class StatusJson {
         Json.MAPPER
             .createObjectNode()
             .put("cluster_id", Digests.formatHex(config.clusterId()))
+            .put("protocol_version", config.getProtocolVersion().getNumber())
             .put("time_ms", System.currentTimeMillis());
     ArrayNode groups = json.putArray("groups");
     ArrayNode alarms = json.putArray("alarms");

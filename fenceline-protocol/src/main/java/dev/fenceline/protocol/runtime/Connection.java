@@ -1,6 +1,7 @@
 package dev.fenceline.protocol.runtime;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ public interface Connection {
   default void flush() {}
 
   boolean isConnected();
+
+  /** Returns the highest version that the connected peer has announced. It gates nothing. */
+  default ProtocolVersion getSupportedVersion() {
+    return ProtocolVersion.LATEST;
+  }
 
   /**
    * Returns why the last socket failed, or null while it is connected or makes its first attempt.

@@ -3,8 +3,9 @@ package dev.fenceline.server.process;
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.monitoring.Scrape;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Readiness;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ReplicaStatus;
@@ -22,13 +23,15 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
   final OrderMetrics orderMetrics;
 
   private final Labels labels;
+  private final Membership membership;
   private final ReplicaStorage storage;
 
-  ReplicaMetrics(ClusterConfig config, Principal replica, ReplicaStorage storage) {
+  ReplicaMetrics(Membership membership, Principal replica, ReplicaStorage storage) {
+    this.membership = membership;
     this.labels =
         Labels.of(
             "cluster_id",
-            Digests.formatHex(config.clusterId()),
+            Digests.formatHex(membership.getConfig().clusterId()),
             "group",
             Integer.toString(replica.group()),
             "index",
@@ -59,6 +62,14 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
       addDecisions(scrape, status);
       addConsumers(scrape, status);
     }
+    scrape.addGauge(
+        "protocol_version",
+        "The cluster's protocol version, as this process knows it.",
+        membership.getConfig().getProtocolVersion().getNumber());
+    scrape.addGauge(
+        "supported_protocol_version",
+        "The highest protocol version of this release.",
+        ProtocolVersion.LATEST.getNumber());
     addStorage(scrape);
     addProcess(scrape);
     return scrape.collectSnapshots().metricSnapshot(orderMetrics.collectMetric()).build();

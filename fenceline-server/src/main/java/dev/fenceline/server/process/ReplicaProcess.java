@@ -144,7 +144,8 @@ public final class ReplicaProcess {
     // The state may need changes that this host has lost, or a key may have been retired meanwhile.
     network.fetchChanges();
     watchRestores(network, storage, principal.group());
-    ReplicaMetrics metrics = new ReplicaMetrics(directory.getConfig(), principal, storage);
+    ReplicaMetrics metrics =
+        new ReplicaMetrics(network.getEnvironment().membership(), principal, storage);
     ReplicaProcess process =
         new ReplicaProcess(
             network, storage, startReplica(network, storage, metrics, factory, hasSpareCore));

@@ -24,6 +24,17 @@ public record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateSto
     ClusterConfig config = environment.config();
     Principal replica = environment.keyring().getPrincipal();
     DataDirectory directory = DataDirectory.open(path, config.clusterId(), replica);
+    directory.recordProtocolVersion(config.getProtocolVersion());
+    environment
+        .membership()
+        .addListener(
+            changed -> {
+              try {
+                directory.recordProtocolVersion(changed.getProtocolVersion());
+              } catch (IOException exception) {
+                onFailure.accept(exception);
+              }
+            });
     int inlineSyncBytes = (int) config.getSetting(Setting.LOG_INLINE_SYNC_BYTES);
     FileLog.Options logOptions =
         new FileLog.Options(

@@ -66,6 +66,7 @@ public final class Replica implements Endpoint, FramePreparer {
   @Override
   public void onConnected(Connection connection) {
     services.keyExchange.onConnected(connection);
+    services.statusService.onConnected(connection);
     Principal peer = connection.getPeer();
     if (isOtherMember(peer)) {
       services.consensus.onPeerConnected(peer.index());
@@ -80,6 +81,7 @@ public final class Replica implements Endpoint, FramePreparer {
   @Override
   public void onDisconnected(Connection connection) {
     services.keyExchange.onDisconnected(connection);
+    services.statusService.onDisconnected(connection);
     services.clients.removeConnection(connection);
     services.streamService.onDisconnected(connection);
     services.relayService.onDisconnected(connection);

@@ -20,7 +20,11 @@ import dev.fenceline.protocol.wire.WaitingReservation;
 import dev.fenceline.server.snapshot.SnapshotTransfer;
 import dev.fenceline.server.storage.StateStore;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,6 +50,7 @@ final class StatusService {
   private final SpeculationService speculationService;
   private final StreamService streamService;
   private final ConfigService configService;
+  private final Set<Connection> clientConnections = new LinkedHashSet<>();
 
   StatusService(
       Environment environment,
@@ -167,6 +172,26 @@ final class StatusService {
     }
   }
 
+  void onConnected(Connection connection) {
+    if (connection.getPeer().role() != Principal.Role.REPLICA) {
+      clientConnections.add(connection);
+    }
+  }
+
+  void onDisconnected(Connection connection) {
+    clientConnections.remove(connection);
+  }
+
+  private void addPeerVersions(ReplicaStatus.Builder status) {
+    Map<Integer, Integer> versions = new TreeMap<>();
+    for (Connection client : clientConnections) {
+      versions.merge(
+          client.getPeer().encode(), client.getSupportedVersion().getNumber(), Math::min);
+    }
+    versions.forEach(
+        (peer, version) -> status.addPeerVersionsBuilder().setPrincipal(peer).setVersion(version));
+  }
+
   /** The details name resources and decisions, so they need the grants that a stream needs. */
   void sendStatus(Connection connection, StatusRequest request) {
     ReplicaStatus.Builder status =
@@ -174,6 +199,9 @@ final class StatusService {
             .toBuilder();
     if (request.getIncludeSettlement()) {
       status.setSettlement(chain.getEngine().getSettlementProgress());
+    }
+    if (request.getIncludePeerVersions() && connection.getPeer().equals(Principal.OPERATOR)) {
+      addPeerVersions(status);
     }
     if (request.getIncludeTerminals() && connection.getPeer().equals(Principal.OPERATOR)) {
       ClusterConfig config = environment.config();

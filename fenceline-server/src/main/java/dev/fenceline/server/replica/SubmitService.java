@@ -3,9 +3,11 @@ package dev.fenceline.server.replica;
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.crypto.Digests;
@@ -15,6 +17,7 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Request;
@@ -228,6 +231,17 @@ final class SubmitService {
     orderTimer.addLatencies(status);
   }
 
+  /** A sender repeats a batch after this refusal, but not after the engine's certified one. */
+  private void checkVersionOrdered(ParsedBatch batch) throws RefusalException {
+    GroupConfig applied = chain.getGroupConfig();
+    ProtocolVersion known = environment.config().getProtocolVersion();
+    ProtocolVersion ordered = applied == null ? known : GroupConfigs.getProtocolVersion(applied);
+    if (ordered != known && batch.needsLaterVersion(ordered)) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE, "the group is switching to protocol_version=" + known.getNumber());
+    }
+  }
+
   private PendingBatch admitBatch(
       Principal source, ParsedBatch batch, Submit submit, boolean isForwarded)
       throws RefusalException {
@@ -240,6 +254,7 @@ final class SubmitService {
           ErrorCode.PERMISSION_DENIED, source + " submitted a batch of " + batch.sender());
     }
     batch.checkRequestKinds(self.group());
+    checkVersionOrdered(batch);
     PendingBatch pending =
         new PendingBatch(
             batch, source, environment.scheduler().getMonotonicNanos(), indexParts(submit));

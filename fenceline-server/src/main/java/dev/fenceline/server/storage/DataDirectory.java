@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import java.io.IOException;
@@ -25,6 +26,10 @@ public final class DataDirectory implements AutoCloseable {
   public static final String STATE_DIRECTORY = "state";
 
   private static final String FORMAT_VERSION = "1";
+
+  /** The same layout under protocol version 4. It keeps release 0.2.0 from opening the data. */
+  private static final String FINALIZED_FORMAT_VERSION = "2";
+
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final Set<String> NAMES_WITHOUT_DATA =
@@ -35,6 +40,7 @@ public final class DataDirectory implements AutoCloseable {
   private final Principal replica;
   private final FileChannel lockChannel;
   private boolean isNew;
+  private String formatVersion = FORMAT_VERSION;
 
   private DataDirectory(
       Path path, ByteString clusterId, Principal replica, FileChannel lockChannel) {
@@ -55,7 +61,7 @@ public final class DataDirectory implements AutoCloseable {
     if (hasData(path)) {
       throw new IOException("cannot format data directory " + path + ": it is not empty");
     }
-    writeIdentity(path, clusterId, replica, true);
+    writeIdentity(path, FORMAT_VERSION, clusterId, replica, true);
   }
 
   /**
@@ -99,10 +105,18 @@ public final class DataDirectory implements AutoCloseable {
     return isNew;
   }
 
+  /** Call it before anything of {@code version} is stored, so that earlier releases refuse it. */
+  public synchronized void recordProtocolVersion(ProtocolVersion version) throws IOException {
+    if (version.isRecorded() && !formatVersion.equals(FINALIZED_FORMAT_VERSION)) {
+      writeIdentity(path, FINALIZED_FORMAT_VERSION, clusterId, replica, isNew);
+      formatVersion = FINALIZED_FORMAT_VERSION;
+    }
+  }
+
   /** Records that a log exists, so that a missing log counts as lost from now on. */
-  public void markUsed() throws IOException {
+  public synchronized void markUsed() throws IOException {
     if (isNew) {
-      writeIdentity(path, clusterId, replica, false);
+      writeIdentity(path, formatVersion, clusterId, replica, false);
       isNew = false;
     }
   }
@@ -130,11 +144,13 @@ public final class DataDirectory implements AutoCloseable {
 
   private void loadIdentity() throws IOException {
     if (DurableFiles.isPresent(path.resolve(IDENTITY_FILE))) {
-      isNew = "true".equals(checkIdentity(path, clusterId, replica).getProperty("is_new"));
+      Properties identity = checkIdentity(path, clusterId, replica);
+      isNew = "true".equals(identity.getProperty("is_new"));
+      formatVersion = identity.getProperty("format_version", FORMAT_VERSION);
     } else if (hasData(path)) {
       throw createError(path, "has files but no identity file; empty it to rebuild it from peers");
     } else {
-      writeIdentity(path, clusterId, replica, false);
+      writeIdentity(path, formatVersion, clusterId, replica, false);
     }
   }
 
@@ -144,7 +160,9 @@ public final class DataDirectory implements AutoCloseable {
     String text = Files.readString(path.resolve(IDENTITY_FILE), StandardCharsets.ISO_8859_1);
     Properties identity = new Properties();
     identity.load(new StringReader(text.replace('\\', '?')));
-    checkField(path, identity, "format_version", FORMAT_VERSION);
+    if (!FINALIZED_FORMAT_VERSION.equals(identity.getProperty("format_version"))) {
+      checkField(path, identity, "format_version", FORMAT_VERSION);
+    }
     checkField(path, identity, "cluster_id", Digests.formatHex(clusterId));
     checkField(path, identity, "replica", replica.toString());
     return identity;
@@ -171,10 +189,11 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private static void writeIdentity(
-      Path path, ByteString clusterId, Principal replica, boolean isNew) throws IOException {
+      Path path, String formatVersion, ByteString clusterId, Principal replica, boolean isNew)
+      throws IOException {
     String content =
         "format_version=%s\ncluster_id=%s\nreplica=%s\nis_new=%s\n"
-            .formatted(FORMAT_VERSION, Digests.formatHex(clusterId), replica, isNew);
+            .formatted(formatVersion, Digests.formatHex(clusterId), replica, isNew);
     DurableFiles.replaceFile(path.resolve(IDENTITY_FILE), content.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -1,7 +1,9 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.ResourceState;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.testkit.simulation.invariant.CommittedState;
 import dev.fenceline.testkit.simulation.invariant.ViolationException;
 import dev.fenceline.testkit.simulation.invariant.Violations;
@@ -39,6 +41,7 @@ public final class Simulation {
   private final Workload workload;
   private final FaultSchedule faults;
   private final boolean replacesKeys;
+  private final boolean switchesVersion;
   private int retainedCommitCount;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
@@ -47,7 +50,11 @@ public final class Simulation {
     profile = SwarmProfile.ofSeed(seed);
     // 7 is coprime to the periods of the profiles, so each profile has such seeds.
     replacesKeys = seed % 7 == 6;
-    ClusterPlan plan = PlanGenerator.drawPlan(sampler, profile);
+    // So is 11.
+    switchesVersion = seed % 11 >= 9;
+    ClusterPlan plan =
+        PlanGenerator.drawPlan(sampler, profile)
+            .withInitialVersion(switchesVersion ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
     cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
     cluster.getTrace().recordEvent(() -> profile + " " + plan);
     workload = new Workload(cluster, new RandomSampler(random.split()), profile);
@@ -73,6 +80,23 @@ public final class Simulation {
         simulation.countEvents());
   }
 
+  private void scheduleChanges(long durationNanos) {
+    var operator = new MembershipOperator(cluster);
+    if (replacesKeys) {
+      operator.replaceKeysRepeatedly(
+          sampler.drawIndex(cluster.getPlan().groupCount()),
+          () -> cluster.getQueue().getNowNanos() < durationNanos);
+    }
+    if (switchesVersion) {
+      cluster
+          .getQueue()
+          .schedule(
+              durationNanos / 1000 * sampler.drawIndex(1000),
+              () ->
+                  operator.submitChange(MembershipChanges.createVersionChange(ProtocolVersion.V4)));
+    }
+  }
+
   private void runPhases() {
     // A long run outlasts the warm-up timeouts, and reaches pruning and long catch-ups.
     boolean isContended = profile == SwarmProfile.CONTENTION;
@@ -84,11 +108,8 @@ public final class Simulation {
         isLong ? sampler.selectOne(40, 200) : isContended ? 40 : sampler.selectOne(15, 25, 40),
         durationNanos);
     faults.scheduleFaults(durationNanos);
-    if (replacesKeys) {
-      new MembershipOperator(cluster)
-          .replaceKeysRepeatedly(
-              sampler.drawIndex(cluster.getPlan().groupCount()),
-              () -> cluster.getQueue().getNowNanos() < durationNanos);
+    if (replacesKeys || switchesVersion) {
+      scheduleChanges(durationNanos);
     }
     cluster.runFor(Duration.ofNanos(durationNanos));
     faults.repairFaults();
