@@ -13,7 +13,7 @@ public record PartStatus(int group, MissingPart missing, State state, String det
   /** In every state but {@code REPAIRED}, the part's effects are absent. */
   public enum State {
     REPAIRED("its repair has committed"),
-    PLANNED("the acceptance will attempt its repair"),
+    PLANNED("a history has supplied them for its repair, which has not committed yet"),
     ABORTED("its repair is aborted"),
     COMPENSATED("the compensation leaves nothing to repair"),
     INFEASIBLE("its repair is infeasible: "),
@@ -28,10 +28,12 @@ public record PartStatus(int group, MissingPart missing, State state, String det
     }
   }
 
-  /** Returns the status that an audit reports for a part of a plan that is not applied. */
-  static PartStatus predictStatus(int group, MissingPart missing) {
-    State state = missing.getPart().isEmpty() ? State.NO_HISTORY : State.PLANNED;
-    return new PartStatus(group, missing, missing.hasRepair() ? state : State.NO_REPAIR, "");
+  /** Returns the state of a part whose repair has not been tried. */
+  static State predictState(MissingPart missing) {
+    if (!missing.hasRepair()) {
+      return State.NO_REPAIR;
+    }
+    return missing.getPart().isEmpty() ? State.NO_HISTORY : State.PLANNED;
   }
 
   /** Returns whether {@code group repair} can still commit the part. */

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.AttemptSettlement;
 import dev.fenceline.protocol.wire.DecisionState;
 import dev.fenceline.protocol.wire.GroupPlan;
 import dev.fenceline.protocol.wire.ImportedOutcome;
+import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RecoveryPlan;
@@ -59,10 +60,13 @@ final class PlanExecution {
     }
     List<PartStatus> statuses = new ArrayList<>();
     for (GroupPlan group : plan.getGroupsList()) {
+      var repairs = new Repairs(session, getHead(group));
+      List<MissingPart> parts = Repairs.listParts(group);
+      // Once a group has resumed, the operator may have replaced a part that was infeasible.
       statuses.addAll(
-          new Repairs(session, getHead(group))
-              .commitRepairs(
-                  Repairs.listParts(group, /* keepsEffects= */ getHead(group).getIsSuspended())));
+          getHead(group).getIsSuspended()
+              ? repairs.commitRepairs(parts)
+              : repairs.readStatuses(parts));
     }
     return statuses;
   }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +39,9 @@ import java.util.stream.Stream;
 
 /** Commits the repairs of one group's missing parts, in the order of the original commits. */
 public final class Repairs {
+  /** So many fit in one batch, and in the operator's share of one block's budget. */
+  private static final int REPAIRS_PER_ROUND = 64;
+
   private final RecoverySession session;
   private final Receipt head;
 
@@ -115,7 +119,7 @@ public final class Repairs {
             partsByGroup.computeIfAbsent(group, _ -> new LinkedHashMap<>());
         plan.getGroupsList().stream()
             .filter(planned -> planned.getGroup() == group)
-            .flatMap(planned -> listParts(planned, /* keepsEffects= */ true).stream())
+            .flatMap(planned -> listParts(planned).stream())
             .forEach(
                 missing ->
                     parts.merge(
@@ -139,11 +143,8 @@ public final class Repairs {
   /**
    * Lists the parts that {@code plan} marks, and those that it marks if it cannot complete them.
    */
-  static List<MissingPart> listParts(GroupPlan plan, boolean keepsEffects) {
-    List<MissingPart> parts = new ArrayList<>();
-    plan.getMissingPartsList()
-        .forEach(
-            missing -> parts.add(keepsEffects ? missing : missing.toBuilder().clearPart().build()));
+  static List<MissingPart> listParts(GroupPlan plan) {
+    List<MissingPart> parts = new ArrayList<>(plan.getMissingPartsList());
     Set<DecisionKey> decisions =
         parts.stream().map(MissingPart::getDecision).collect(Collectors.toSet());
     for (Applied partial : plan.getPartialPartsList()) {
@@ -166,7 +167,7 @@ public final class Repairs {
    * Commits those of {@code parts} that have effects. Returns the status of each that is marked as
    * missing.
    */
-  List<PartStatus> commitRepairs(List<MissingPart> parts) throws IOException {
+  List<PartStatus> readStatuses(List<MissingPart> parts) throws IOException {
     List<DecisionState> states =
         readStates(head.getGroup(), parts.stream().map(MissingPart::getDecision).toList());
     Set<DecisionKey> compensated =
@@ -182,46 +183,79 @@ public final class Repairs {
     List<PartStatus> statuses = new ArrayList<>();
     for (int index = 0; index < parts.size(); index++) {
       DecisionState state = states.get(index);
+      MissingPart.Builder builder = parts.get(index).toBuilder();
+      MissingPart missing =
+          (state.hasRepair() ? builder.setRepair(state.getRepair()) : builder.clearRepair())
+              .build();
       // The status of the original covers a lost repair.
       if (state.getIsPartMissing()
-          && !(RepairIds.isRepair(parts.get(index).getDecision()) && state.hasRepair())) {
-        MissingPart.Builder missing = parts.get(index).toBuilder();
+          && !(RepairIds.isRepair(missing.getDecision()) && state.hasRepair())) {
         statuses.add(
-            commitRepair(
-                (state.hasRepair() ? missing.setRepair(state.getRepair()) : missing.clearRepair())
-                    .build(),
-                state.getRepairOutcome(),
-                compensated.contains(missing.getDecision())));
+            new PartStatus(
+                head.getGroup(),
+                missing,
+                getState(
+                    missing, state.getRepairOutcome(), compensated.contains(missing.getDecision())),
+                ""));
       }
     }
     return statuses;
   }
 
-  private PartStatus commitRepair(MissingPart missing, OutcomeKind recorded, boolean isCompensated)
-      throws IOException {
-    OutcomeKind outcome = recorded;
-    if (missing.hasRepair()
-        && !isCompensated
-        && recorded == OutcomeKind.OUTCOME_KIND_UNSPECIFIED
-        && !missing.getPart().isEmpty()) {
-      try {
-        Certificate reply =
-            session.runStep(head, RestoreRequest.newBuilder().setCommitRepair(missing));
-        DecisionOutcome repair =
-            VoteCertificates.parseAnyFormat(reply).result().getVerdict().getOutcome();
-        outcome =
-            repair.getAttemptId().equals(missing.getOutcome().getBranchId())
-                ? OutcomeKind.COMMITTED
-                : OutcomeKind.ABORTED;
-      } catch (IOException exception) {
-        return new PartStatus(
-            head.getGroup(),
-            missing,
-            PartStatus.State.INFEASIBLE,
-            RecoverySession.requireRefusal(exception, FencelineException.Code.INVALID_ARGUMENT));
+  /** Commits those of {@code parts} that have effects, and returns the resulting statuses. */
+  List<PartStatus> commitRepairs(List<MissingPart> parts) throws IOException {
+    List<PartStatus> statuses = readStatuses(parts);
+    for (int start = 0; start < statuses.size(); start += REPAIRS_PER_ROUND) {
+      commitPlannedRepairs(
+          statuses.subList(start, Math.min(statuses.size(), start + REPAIRS_PER_ROUND)));
+    }
+    return statuses;
+  }
+
+  /** Sends the planned ones of {@code statuses} together, and replaces each with its result. */
+  private void commitPlannedRepairs(List<PartStatus> statuses) throws IOException {
+    Map<Integer, CompletableFuture<Certificate>> replies = new TreeMap<>();
+    for (int index = 0; index < statuses.size(); index++) {
+      if (statuses.get(index).state() == PartStatus.State.PLANNED) {
+        replies.put(index, submitRepair(statuses.get(index).missing()));
       }
     }
-    return new PartStatus(head.getGroup(), missing, getState(missing, outcome, isCompensated), "");
+    for (Map.Entry<Integer, CompletableFuture<Certificate>> reply : replies.entrySet()) {
+      MissingPart missing = statuses.get(reply.getKey()).missing();
+      // A repair can overtake one that it depends on, so a refusal counts only the second time.
+      boolean hasFailed =
+          session.access.awaitResult(reply.getValue().handle((_, failure) -> failure != null));
+      statuses.set(
+          reply.getKey(),
+          awaitRepair(missing, hasFailed ? submitRepair(missing) : reply.getValue()));
+    }
+  }
+
+  private CompletableFuture<Certificate> submitRepair(MissingPart missing) {
+    return session.submitStep(head, RestoreRequest.newBuilder().setCommitRepair(missing));
+  }
+
+  private PartStatus awaitRepair(MissingPart missing, CompletableFuture<Certificate> reply)
+      throws IOException {
+    try {
+      DecisionOutcome repair =
+          VoteCertificates.parseAnyFormat(session.access.awaitResult(reply))
+              .result()
+              .getVerdict()
+              .getOutcome();
+      boolean isRepaired = repair.getAttemptId().equals(missing.getOutcome().getBranchId());
+      return new PartStatus(
+          head.getGroup(),
+          missing,
+          isRepaired ? PartStatus.State.REPAIRED : PartStatus.State.ABORTED,
+          "");
+    } catch (IOException exception) {
+      return new PartStatus(
+          head.getGroup(),
+          missing,
+          PartStatus.State.INFEASIBLE,
+          RecoverySession.requireRefusal(exception, FencelineException.Code.INVALID_ARGUMENT));
+    }
   }
 
   private static PartStatus.State getState(
@@ -233,10 +267,10 @@ public final class Repairs {
     if (isCompensated) {
       return PartStatus.State.COMPENSATED;
     }
-    if (!missing.hasRepair()) {
-      return PartStatus.State.NO_REPAIR;
-    }
-    return outcome == OutcomeKind.ABORTED ? PartStatus.State.ABORTED : PartStatus.State.NO_HISTORY;
+
+    return outcome == OutcomeKind.ABORTED
+        ? PartStatus.State.ABORTED
+        : PartStatus.predictState(missing);
   }
 
   /**

@@ -131,7 +131,13 @@ public final class RestoreAcceptance {
               .flatMap(
                   group ->
                       group.getMissingPartsList().stream()
-                          .map(missing -> PartStatus.predictStatus(group.getGroup(), missing)))
+                          .map(
+                              missing ->
+                                  new PartStatus(
+                                      group.getGroup(),
+                                      missing,
+                                      PartStatus.predictState(missing),
+                                      "")))
               .toList());
       return report;
     }
@@ -147,10 +153,10 @@ public final class RestoreAcceptance {
     for (RecoveryRecord recovery : session.getLog().listRecoveries().reversed()) {
       if (recovery.getRestoresList().contains(describeRestore(head))) {
         return new Repairs(session, head.receipt())
-            .commitRepairs(
+            .readStatuses(
                 readPlan(recovery, List.of(group)).getGroupsList().stream()
                     .filter(plan -> plan.getGroup() == group)
-                    .flatMap(plan -> Repairs.listParts(plan, /* keepsEffects= */ false).stream())
+                    .flatMap(plan -> Repairs.listParts(plan).stream())
                     .toList());
       }
     }

@@ -3,7 +3,9 @@ package dev.fenceline.cli.restore;
 import dev.fenceline.admin.restore.PartStatus;
 import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.admin.restore.Repairs;
+import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.restore.Restores;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -20,11 +22,16 @@ public final class RepairCommand extends RecoveryCommand {
   @Override
   void runCommand(ClusterDirectory directory, RecoveryAccess access) throws IOException {
     PrintWriter output = spec.commandLine().getOut();
+    if (new RestoreAcceptance(access, directory.getRoot(), files)
+        .readHead(group)
+        .getIsSuspended()) {
+      throw new IOException(Restores.describeSuspension(group));
+    }
     List<PartStatus> parts =
         Repairs.repairParts(access, directory.getRoot(), files, other -> other == group);
     parts.forEach(part -> output.println(part.formatLine()));
     output.printf(
-        "Group %d has lost %d parts, of which %d are repaired.%n",
+        "The recovery plans of group %d name %d lost parts, of which %d are repaired.%n",
         group,
         parts.size(),
         parts.stream().filter(part -> part.state() == PartStatus.State.REPAIRED).count());

@@ -134,6 +134,7 @@ class RestoreIT {
             "the external service holds 24 outcomes and 43 parts",
             "group=1 holds 20 outcomes and 21 parts")
         .doesNotContain("fork", "MISSING", "UNREACHABLE");
+    assertThat(runCommand("group", "repair", "--group=0").errors()).contains("accept-restore");
     assertThat(runCommand("cluster", "status").output()).contains("ALARM: group=0 was restored");
     await().atMost(TIMEOUT).until(() -> runCommand("external", "status").exitCode() == 1);
     assertThatThrownBy(() -> commitBranch(0, "rival", createCommand(0, "second")))
@@ -325,7 +326,7 @@ class RestoreIT {
       assertThat(
               runCommand("group", "repair", "--group=0", "--history", writeHistory(late, effects))
                   .getOutput())
-          .contains("has lost 4 parts, of which 2 are repaired");
+          .contains("name 4 lost parts, of which 2 are repaired");
       assertThat(client.readResource(effects[0].resource()).join().balance()).isEqualTo(7);
     }
     try (var ledger = new LedgerClient(cluster.getDirectory(), Principal.OPERATOR, TIMEOUT)) {
