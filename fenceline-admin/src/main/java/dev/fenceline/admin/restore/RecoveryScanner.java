@@ -244,9 +244,11 @@ final class RecoveryScanner {
       if (decision != null) {
         decision.addParts(
             missing.getOutcome().getBranchId(), missing.getOutcome().getBranch().getPartsList());
-        decision.plannedParts.put(
+        // A plan whose backup already had the repair omits its effects.
+        decision.plannedParts.merge(
             plan.getGroup(),
-            new ScannedDecision.PlannedPart(missing, plan.getRestore().getRestartEpoch()));
+            new ScannedDecision.PlannedPart(missing, plan.getRestore().getRestartEpoch()),
+            (earlier, later) -> later.missing().getPart().isEmpty() ? earlier : later);
       }
     }
 

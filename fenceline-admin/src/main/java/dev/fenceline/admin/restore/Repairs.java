@@ -163,10 +163,7 @@ public final class Repairs {
     return parts;
   }
 
-  /**
-   * Commits those of {@code parts} that have effects. Returns the status of each that is marked as
-   * missing.
-   */
+  /** Returns the status of each of {@code parts} that is marked as missing. */
   List<PartStatus> readStatuses(List<MissingPart> parts) throws IOException {
     List<DecisionState> states =
         readStates(head.getGroup(), parts.stream().map(MissingPart::getDecision).toList());

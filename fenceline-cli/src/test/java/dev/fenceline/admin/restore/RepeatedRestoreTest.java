@@ -58,6 +58,8 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     Planner.Run repaired = planner.commitEffects(0, false, createLine(0));
     loseGroups(0);
     resumeGroups(saveHistory(repaired));
+    restoreGroup(0, getSequence(0));
+    resumeGroups(List.of());
     replaceDirectory();
     loseGroups(0);
 
