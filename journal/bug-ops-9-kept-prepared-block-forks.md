@@ -24,4 +24,4 @@ certificates valid, and stored blocks replay as before.
 **Cost.** Other groups get the results of a kept prepared block only when they ask after the acceptance. If no holder has the
 rival block, the acceptance succeeds, and the fork is real.
 
-**Open.** `ImportLimitsTest.neverResumesWithAReplacedBlockThatNoHolderContradicts` shows that acceptance, and is expected to fail.
+[Final backups](final-backups.md) later removed the option, and with it that acceptance.

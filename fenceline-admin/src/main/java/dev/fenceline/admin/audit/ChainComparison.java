@@ -129,7 +129,7 @@ final class ChainComparison {
       return Finding.NOT_SERVED;
     }
     warnings.accept(
-        "the restore of group=%d has kept another block at sequence=%d than %s proves; restore it again without --keep-prepared-blocks"
+        "the restore of group=%d has kept another block at sequence=%d than %s proves; restore it again from fewer than 3 final backups"
             .formatted(group, anchor.sequence(), anchor.source()));
     return Finding.COMPARED;
   }

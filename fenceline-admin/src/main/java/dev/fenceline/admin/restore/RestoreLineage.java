@@ -47,7 +47,7 @@ final class RestoreLineage {
 
   static ConflictException createReplacedBlockFailure(int group, long sequence) {
     return new ConflictException(
-        "it proves that group=%d committed another block at sequence=%d than the backup holds; restore the group again without --keep-prepared-blocks"
+        "it proves that group=%d committed another block at sequence=%d than the backup holds; restore the group again from fewer than 3 final backups"
             .formatted(group, sequence));
   }
 

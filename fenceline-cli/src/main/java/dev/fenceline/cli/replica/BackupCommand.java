@@ -1,5 +1,6 @@
 package dev.fenceline.cli.replica;
 
+import dev.fenceline.server.storage.backup.FinalBackups;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -49,15 +50,41 @@ public final class BackupCommand implements Callable<Integer> {
               + " certified commits, so it does not count as one of an intact replica.")
   boolean allowsLostVotes;
 
+  @Option(
+      names = "--final",
+      description =
+          "For a restart of the stopped group: also retire the selected data directories, so that no replica starts on them again. Final backups of 3 intact replicas hold every certified commit.")
+  boolean isFinal;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.open();
-    Iterator<Map.Entry<Principal, LogSummary>> sources = listSources(directory).iterator();
+    if (isFinal) {
+      createFinalBackup(directory);
+    } else {
+      backUpHighestReplica(directory, listSources(directory).iterator());
+    }
+    return 0;
+  }
+
+  private void createFinalBackup(ClusterDirectory directory) throws IOException, InterruptedException {
+    GroupRestart.checkGroupIsStopped(directory.getConfig(), replicasOption.group, "--final");
+    List<Map.Entry<Principal, LogSummary>> sources = listSources(directory);
+    try (FinalBackups survivors = new FinalBackups()) {
+      for (Map.Entry<Principal, LogSummary> source : sources) {
+        Principal replica = source.getKey();
+        survivors.lockReplica(directory.getDataDirectory(replica), directory.getConfig().clusterId(), replica);
+      }
+      BackupManifest backup = survivors.retireReplicas(output, backUpHighestReplica(directory, sources.iterator()));
+      spec.commandLine().getErr().printf("Retired %s. The backup is final for the intact replicas with indexes %s%n", sources.stream().map(Map.Entry::getKey).toList(), backup.finalIndexes());
+    }
+  }
+
+  private BackupManifest backUpHighestReplica(ClusterDirectory directory, Iterator<Map.Entry<Principal, LogSummary>> sources) throws IOException, InterruptedException {
     while (true) {
       Map.Entry<Principal, LogSummary> source = sources.next();
       try {
-        backUpReplica(directory, source.getKey());
-        return 0;
+        return backUpReplica(directory, source.getKey());
       } catch (IncompleteReplicaException exception) {
         if (!sources.hasNext()) {
           throw exception;
@@ -75,7 +102,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private void backUpReplica(ClusterDirectory directory, Principal source)
+  private BackupManifest backUpReplica(ClusterDirectory directory, Principal source)
       throws IOException, InterruptedException {
     BackupManifest backup =
         Backups.createBackup(
@@ -83,13 +110,14 @@ public final class BackupCommand implements Callable<Integer> {
             directory.getConfig().clusterId(),
             source,
             output,
-            COMMIT_TIMEOUT,
+            isFinal ? Duration.ZERO : COMMIT_TIMEOUT,
             allowsLostVotes);
     spec.commandLine()
         .getOut()
         .printf(
             "Backed up %s to %s: certified_epoch=%d certified_sequence=%d%n",
             source, output, backup.certifiedEpoch(), backup.certifiedSequence());
+    return backup;
   }
 
   /** Returns at least one replica, from the highest certificate to the lowest. */

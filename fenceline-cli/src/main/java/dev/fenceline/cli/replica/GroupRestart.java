@@ -1,5 +1,12 @@
 package dev.fenceline.cli.replica;
 
+import java.util.ArrayList;
+import dev.fenceline.server.storage.backup.Backups;
+import java.util.Map;
+import java.util.Optional;
+import java.io.PrintWriter;
+import dev.fenceline.server.storage.backup.RestartChoice;
+import dev.fenceline.server.storage.backup.RestartToken;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -41,49 +48,72 @@ final class GroupRestart {
       names = "--accept-loss-after",
       paramLabel = "SEQUENCE",
       description =
-          "The last sequence to keep, normally the backup's certified_sequence. It confirms that the replicas lose any later commit.")
+          "The last sequence that the restart keeps. It confirms that the replicas lose any later commit. Without it, the command names that sequence and changes nothing.")
   @Nullable Long acceptedSequence;
-
-  @Option(
-      names = "--keep-prepared-blocks",
-      description =
-          "Commit the backup's last blocks, which have no commit proof. Only for the highest backup of 3 intact replicas, taken after the group last ran.")
-  boolean keepsPreparedBlocks;
 
   @Option(
       names = "--epoch",
       paramLabel = "N",
-      description = "The epoch that the restore on the group's first host printed.")
+      description = "The restart epoch. Default: the Unix time in milliseconds.")
   @Nullable Long requestedEpoch;
 
-  /** Returns the last sequence that the restart keeps, which the operator must have confirmed. */
-  long getKeptSequence(BackupManifest backup, LogSummary log) throws IOException {
-    if (log.hasPreparedBlocks() && !keepsPreparedBlocks) {
-      long committedSequence = log.committed().getSequence();
-      if (!Objects.equals(acceptedSequence, committedSequence)) {
-        throw new IOException(
-            ("the backup's blocks after sequence=%1$d have no commit proof, so the group may have replaced them. "
-                    + "Discard them with --accept-loss-after %1$d. Only if this is the highest backup of 3 intact replicas, taken after the group last ran, "
-                    + "keep them with --accept-loss-after %2$d --keep-prepared-blocks")
-                .formatted(committedSequence, backup.certifiedSequence()));
-      }
-      return committedSequence;
-    }
-    if (!Objects.equals(acceptedSequence, backup.certifiedSequence())) {
-      throw new IOException(
-          "the backup of %s ends at sequence %d, and a restart loses every later commit; confirm that with --accept-loss-after %d"
-              .formatted(
-                  backup.createdAt(), backup.certifiedSequence(), backup.certifiedSequence()));
-    }
-    return backup.certifiedSequence();
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      description = "What the restore on the group's first host printed. It fixes the backup, the last kept sequence and the epoch.")
+  @Nullable String tokenText;
+
+  /** What every host of the group restores. */
+  record Selection(Path input, BackupManifest backup, RestartToken token) {}
+
+  /** Checks the restart, and selects one of {@code backups}. */
+  Selection selectBackup(ClusterDirectory directory, Map<Path, BackupManifest> backups, List<Principal> replicas, PrintWriter output) throws IOException {
+    Selection selection =
+        tokenText == null
+            ? chooseBackup(backups, directory.getConfig().log(), replicas.getFirst().group(), output)
+            : findBackup(backups, tokenText);
+    checkEpoch(directory, selection.backup(), replicas, selection.token().restartEpoch());
+    return selection;
   }
 
-  /** Checks the restart, and returns its epoch. */
-  long selectEpoch(ClusterDirectory directory, BackupManifest backup, List<Principal> replicas)
-      throws IOException {
-    checkGroupIsStopped(directory.getConfig(), backup.group());
+  private Selection chooseBackup(Map<Path, BackupManifest> backups, MembershipLog log, int group, PrintWriter output) throws IOException {
+    List<RestartChoice.Input<Path>> inputs = new ArrayList<>();
+    for (Map.Entry<Path, BackupManifest> entry : backups.entrySet()) {
+      inputs.add(new RestartChoice.Input<>(entry.getKey(), Backups.readLogSummary(entry.getKey(), entry.getValue()), entry.getValue().finalIndexes()));
+    }
+    RestartChoice<Path> choice = RestartChoice.chooseBackup(inputs, log, group);
+    Path input = choice.input().backup();
+    long keptSequence = choice.getKeptSequence();
+    String description =
+        "backup %s is kept up to sequence=%d, and %s".formatted(input, keptSequence,
+            choice.keepsPreparedBlocks()
+                ? "holds every certified commit unless more than 4 members are lost or lying"
+                : "may lack later commits, because " + choice.lossCause());
+    if (!Objects.equals(acceptedSequence, keptSequence)) {
+      throw new IOException("%s. Confirm that with --accept-loss-after %d".formatted(description, keptSequence));
+    }
+    output.println("The " + description);
+    long epoch = Objects.requireNonNullElse(requestedEpoch, System.currentTimeMillis());
+    return new Selection(input, Objects.requireNonNull(backups.get(input)), new RestartToken(epoch, keptSequence));
+  }
+
+  private Selection findBackup(Map<Path, BackupManifest> backups, String text) throws IOException {
+    if (acceptedSequence != null || requestedEpoch != null) {
+      throw new IOException("--token excludes --accept-loss-after and --epoch, since it has both values");
+    }
+    for (Map.Entry<Path, BackupManifest> entry : backups.entrySet()) {
+      Optional<RestartToken> token = RestartToken.parseToken(text, entry.getValue());
+      if (token.isPresent()) {
+        return new Selection(entry.getKey(), entry.getValue(), token.get());
+      }
+    }
+    throw new IOException(
+        "--token=%s matches none of the backups %s; copy the token and the backup that the restore on the first host named".formatted(text, backups.keySet()));
+  }
+
+  private static void checkEpoch(ClusterDirectory directory, BackupManifest backup, List<Principal> replicas, long epoch) throws IOException {
+    checkGroupIsStopped(directory.getConfig(), backup.group(), "--restart-group");
     long nowMs = System.currentTimeMillis();
-    long epoch = Objects.requireNonNullElse(requestedEpoch, nowMs);
     if (epoch <= backup.epoch()
         || epoch < nowMs - MAX_EPOCH_AGE.toMillis()
         || epoch > nowMs + CLOCK_TOLERANCE.toMillis()) {
@@ -109,7 +139,6 @@ final class GroupRestart {
     for (Principal replica : replicas) {
       checkUnclaimed(directory, replica, epoch);
     }
-    return epoch;
   }
 
   /** Durably records {@code epoch}, so that {@code replica} never reuses it. */
@@ -131,11 +160,11 @@ final class GroupRestart {
     }
   }
 
-  private static void checkGroupIsStopped(ClusterConfig config, int group) throws IOException {
+  static void checkGroupIsStopped(ClusterConfig config, int group, String option) throws IOException {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       Principal replica = Principal.ofReplica(group, index);
       if (isListening(config.getMember(replica))) {
-        throw new IOException(replica + " is running; stop all 7 replicas before --restart-group");
+        throw new IOException(replica + " is running; stop all 7 replicas before " + option);
       }
     }
   }

@@ -1,5 +1,11 @@
 package dev.fenceline.cli.replica;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.io.PrintWriter;
+import dev.fenceline.server.storage.backup.RestartToken;
+import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
@@ -18,13 +24,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Restores replicas from a backup. */
 @Command(
     name = "restore",
     description = {
-      "Fill empty data directories from a backup.",
+      "Fill data directories from a backup.",
       "A restored replica votes only after it has rejoined through 5 intact peers. A group that"
           + " no longer has 5 needs --restart-group on all 7 replicas."
     })
@@ -33,8 +40,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin DirectoryOption directoryOption;
   @Mixin LocalReplicasOption replicasOption;
 
-  @Option(names = "--input", required = true, paramLabel = "PATH", description = "The backup.")
-  Path input;
+  @Option(names = "--input", required = true, arity = "1..*", paramLabel = "PATH", description = "The backup. With --restart-group, the backups of all survivors, of which the command chooses one.")
+  List<Path> inputs;
 
   @ArgGroup(exclusive = false)
   @Nullable GroupRestart restart;
@@ -42,61 +49,82 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterDirectory directory = directoryOption.open();
-    restoreReplicas(directory, replicasOption.listReplicas(directory));
+    List<Principal> replicas = replicasOption.listReplicas(directory);
+    Map<Path, BackupManifest> backups = readManifests(directory);
+    if (restart == null && backups.size() > 1) {
+      throw new ParameterException(spec.commandLine(), "--input names %d backups; expected 1 without --restart-group".formatted(backups.size()));
+    }
+    for (Principal replica : replicas) {
+      try (DataDirectory data = openData(directory, replica)) {
+        if (restart == null) {
+          Backups.checkEmpty(data);
+        }
+      }
+    }
+    if (restart == null) {
+      restoreReplicas(directory, replicas, inputs.getFirst(), backups.values().iterator().next());
+    } else {
+      restartReplicas(directory, replicas, restart.selectBackup(directory, backups, replicas, getOutput()));
+    }
     return 0;
   }
 
-  private void restoreReplicas(ClusterDirectory directory, List<Principal> replicas)
-      throws IOException {
-    BackupManifest backup = BackupManifest.readManifest(input, directory.getConfig().clusterId());
-    if (backup.group() != replicasOption.group) {
-      throw new IOException(
-          "backup %s has group=%d; expected %d"
-              .formatted(input, backup.group(), replicasOption.group));
+  private Map<Path, BackupManifest> readManifests(ClusterDirectory directory) throws IOException {
+    Map<Path, BackupManifest> backups = new LinkedHashMap<>();
+    for (Path input : inputs) {
+      BackupManifest backup = BackupManifest.readManifest(input, directory.getConfig().clusterId());
+      if (backup.group() != replicasOption.group) {
+        throw new IOException("backup %s has group=%d; expected %d".formatted(input, backup.group(), replicasOption.group));
+      }
+      backups.put(input, backup);
     }
+    return backups;
+  }
+
+  private void restoreReplicas(ClusterDirectory directory, List<Principal> replicas, Path input, BackupManifest backup) throws IOException {
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
-        Backups.checkEmpty(data);
+        Backups.restoreBackup(input, backup, data, OptionalLong.empty(), true);
       }
+      printRestored(replica, backup.certifiedSequence());
     }
-    long keptSequence =
-        restart == null
-            ? backup.certifiedSequence()
-            : restart.getKeptSequence(backup, Backups.readLogSummary(input, backup));
-    OptionalLong epoch =
-        restart == null
-            ? OptionalLong.empty()
-            : OptionalLong.of(restart.selectEpoch(directory, backup, replicas));
+  }
+
+  private void restartReplicas(ClusterDirectory directory, List<Principal> replicas, GroupRestart.Selection selection) throws IOException {
+    RestartToken token = selection.token();
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
         Backups.restoreBackup(
-            input,
-            backup,
+            selection.input(),
+            selection.backup(),
             data,
-            epoch,
-            restart == null || restart.keepsPreparedBlocks,
+            OptionalLong.of(token.restartEpoch()),
+            token.keptSequence() == selection.backup().certifiedSequence(),
             () -> {
-              if (epoch.isPresent()) {
-                GroupRestart.claimEpoch(directory, replica, epoch.getAsLong());
-              }
+              retireOldData(directory, replica, data, token.restartEpoch());
+              GroupRestart.claimEpoch(directory, replica, token.restartEpoch());
             });
       }
-      spec.commandLine()
-          .getOut()
-          .printf("Restored %s to certified_sequence=%d%n", replica, keptSequence);
+      printRestored(replica, token.keptSequence());
     }
-    if (epoch.isPresent() && replicas.size() < Quorums.GROUP_SIZE) {
-      spec.commandLine()
-          .getOut()
-          .printf("Restore the group's other replicas with --epoch %d%n", epoch.getAsLong());
+    if (replicas.size() < Quorums.GROUP_SIZE) {
+      getOutput().printf("Restore the group's other replicas from a copy of %s, with --restart-group --token %s, which implies --epoch %d%n", selection.input(), token.formatToken(selection.backup()), token.restartEpoch());
     }
-    if (epoch.isPresent()) {
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "Once started, the group is suspended until you run: fenceline group accept-restore --group %d%n",
-              backup.group());
-    }
+    getOutput().printf("Once started, the group is suspended until you run: fenceline group accept-restore --group %d%n", replicasOption.group);
+  }
+
+  private void retireOldData(ClusterDirectory directory, Principal replica, DataDirectory data, long restartEpoch) throws IOException {
+    List<Path> retired = new ArrayList<>(RetiredDirectories.retireSiblings(data.getPath(), directory.getConfig().clusterId(), replica));
+    RetiredDirectories.archiveContent(data, restartEpoch).ifPresent(retired::add);
+    retired.forEach(path -> getOutput().printf("Retired the old data in %s; delete it after the acceptance%n", path));
+  }
+
+  private void printRestored(Principal replica, long sequence) {
+    getOutput().printf("Restored %s to certified_sequence=%d%n", replica, sequence);
+  }
+
+  private PrintWriter getOutput() {
+    return spec.commandLine().getOut();
   }
 
   private static DataDirectory openData(ClusterDirectory directory, Principal replica)

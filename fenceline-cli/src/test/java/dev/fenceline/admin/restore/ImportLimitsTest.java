@@ -14,19 +14,6 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 /** Acceptances that lack a verdict or a rival block. */
 class ImportLimitsTest extends RecoveryTestBase {
 
-  @Test
-  @ExpectedToFail(
-      value = "Only a holder of the rival block shows that a kept prepared block was replaced",
-      withExceptions = AssertionError.class)
-  void neverResumesWithAReplacedBlockThatNoHolderContradicts() throws IOException {
-    planner.commitEffects(0, false, Planner.createLine(0));
-    EngineGroup deposedLeader = cluster.dropPreparedBlock(0);
-    planner.commitEffects(0, false, Planner.createLine(0));
-    cluster.restoreGroup(deposedLeader, 2);
-
-    assertThat(cluster.acceptRestores(directory, List.of()).hasResumed()).isFalse();
-  }
-
   /** The lost blocks had applied the part, and had let the home prune the outcome. */
   @CartesianTest
   void appliesAReservedPartWhoseHomeHasPrunedTheOutcome(

@@ -1,6 +1,11 @@
 package dev.fenceline.cli.replica;
 
+import dev.fenceline.server.storage.log.LogReader;
+import java.util.Optional;
+import dev.fenceline.server.storage.RetiredDirectories;
+import java.util.stream.Stream;
 import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -115,6 +120,80 @@ class BackupCommandTest {
     Files.delete(unlistedFile);
     runCommand(arguments).getOutput();
     assertThat(claim).hasContent(String.valueOf(epoch));
+  }
+
+  @Test
+  void retiresTheSelectedReplicasOnlyAfterACompleteFinalBackup() throws IOException {
+    writeState(0, 5);
+    assertThat(runOnGroup("backup", "--final", "--output", root.resolve("a")).exitCode()).isOne();
+    RetiredDirectories.checkNotRetired(getDataPath(0));
+
+    writeState(1, StoredHistory.COMPLETE);
+    writeState(2, StoredHistory.COMPLETE);
+    writeState(3, StoredHistory.COMPLETE);
+    // Rewriting a log sets its lost-votes marker.
+    LogReader.rewriteCopy(getDataPath(2).resolve("log"), Optional::of);
+    CommandResult result = runOnGroup("backup", "--final", "--index=0,1,2", "--output", root.resolve("a"));
+
+    assertThat(result.errors()).contains("indexes [0, 1]");
+    assertRetired(getDataPath(0));
+    assertRetired(getDataPath(2));
+    RetiredDirectories.checkNotRetired(getDataPath(3));
+  }
+
+  @Test
+  void restoresTheFirstHostsChoiceOnEveryHost() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      writeState(index, StoredHistory.COMPLETE);
+      runOnGroup("backup", "--final", "--index=" + index, "--output", root.resolve("b" + index)).getOutput();
+    }
+    String output =
+        runOnGroup("restore", "--index=0", "--restart-group", "--accept-loss-after=0", "--input", root.resolve("b0"), root.resolve("b1"), root.resolve("b2")).getOutput();
+    assertThat(output).contains("holds every certified commit", "a copy of " + root.resolve("b0"));
+    String token = output.replaceAll("(?s).*--token ([-0-9a-f]+).*", "$1");
+
+    assertThat(restoreWithToken("b1", token).errors()).contains("matches none");
+    assertThat(restoreWithToken("b0", token.replace("-0-", "-1-")).errors()).contains("matches none");
+    assertRetired(getDataPath(1));
+    restoreWithToken("b0", token).getOutput();
+
+    RetiredDirectories.checkNotRetired(getDataPath(1));
+    assertThat(getDataPath(1).resolve("restart")).hasSameTextualContentAs(getDataPath(0).resolve("restart"));
+  }
+
+  @Test
+  void keepsAndRetiresEveryOldDirectoryOfARestartedReplica() throws IOException {
+    writeState(0, StoredHistory.COMPLETE);
+    writeState(1, StoredHistory.COMPLETE);
+    runBackup().getOutput();
+    assertThat(root.resolve("backup/backup.json")).content().doesNotContain("final_indexes");
+    Path renamed = Files.move(getDataPath(1), getDataPath(1).resolveSibling("old"));
+    long epoch = System.currentTimeMillis();
+
+    runOnGroup("restore", "--restart-group", "--accept-loss-after=0", "--epoch=" + epoch, "--input", root.resolve("backup")).getOutput();
+
+    Path archive = getDataPath(0).resolve("before-" + epoch);
+    assertThat(archive.toFile().list()).contains("identity", "log", "state");
+    assertRetired(archive);
+    assertRetired(renamed);
+    RetiredDirectories.checkNotRetired(getDataPath(0));
+    RetiredDirectories.checkNotRetired(getDataPath(1));
+  }
+
+  private static void assertRetired(Path dataPath) {
+    assertThatThrownBy(() -> RetiredDirectories.checkNotRetired(dataPath)).hasMessageContaining("has retired it");
+  }
+
+  private Path getDataPath(int index) {
+    return root.resolve("cluster/data/replica-0-" + index);
+  }
+
+  private CommandResult restoreWithToken(String backup, String token) {
+    return runOnGroup("restore", "--index=1", "--restart-group", "--token=" + token, "--input", root.resolve(backup));
+  }
+
+  private CommandResult runOnGroup(Object... arguments) {
+    return runCommand(Stream.concat(Stream.of(arguments), Stream.of("--directory=" + root.resolve("cluster"), "--group=0")).toArray());
   }
 
   private CommandResult runBackup() {

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.replica;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -171,9 +172,9 @@ class RecoveryIT {
     String backup = root.resolve("final-backup").toString();
     cluster.kill(REPLICAS);
     String sequence =
-        runCommand(0, "backup", "--index", "0,3,6", "--output", backup)
-            .strip()
-            .replaceAll(".*=", "");
+        runCommand(0, "backup", "--index", "0,3,6", "--final", "--output", backup)
+.replaceAll("(?s).*certified_sequence=([0-9]+).*", "$1");
+    assertThatThrownBy(() -> cluster.start(List.of(REPLICAS.get(3)))).hasMessageContaining("has retired it");
     for (Principal replica : REPLICAS) {
       DurableFiles.deleteRecursively(getDataPath(replica));
     }
@@ -186,8 +187,7 @@ class RecoveryIT {
         backup,
         "--restart-group",
         "--accept-loss-after",
-        sequence,
-        "--keep-prepared-blocks");
+        sequence);
     cluster.start(REPLICAS);
     assertThat(cluster.getStatus())
         .allMatch(report -> report.status().orElseThrow().getEpoch() > Integer.MAX_VALUE);

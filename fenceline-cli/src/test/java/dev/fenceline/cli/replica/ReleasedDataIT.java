@@ -1,5 +1,8 @@
 package dev.fenceline.cli.replica;
 
+import java.io.File;
+import dev.fenceline.protocol.json.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -78,6 +81,12 @@ class ReleasedDataIT extends ReleasedDataTestBase {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       DurableFiles.deleteRecursively(directory.getDataDirectory(Principal.ofReplica(0, index)));
     }
+    if (keepsPreparedBlocks) {
+      File manifest = backup.resolve("backup.json").toFile();
+      ObjectNode fields = (ObjectNode) Json.MAPPER.readTree(manifest);
+      fields.putArray("final_indexes").add(0).add(1).add(2);
+      Json.MAPPER.writeValue(manifest, fields);
+    }
     runOnCluster(
             "restore",
             "--group=0",
@@ -85,8 +94,7 @@ class ReleasedDataIT extends ReleasedDataTestBase {
             backup,
             "--restart-group",
             "--accept-loss-after",
-            sequence,
-            "--keep-prepared-blocks=" + keepsPreparedBlocks)
+            sequence)
         .getOutput();
     try (LocalCluster cluster = new LocalCluster(directory)) {
       if (declaresCurrentData) {

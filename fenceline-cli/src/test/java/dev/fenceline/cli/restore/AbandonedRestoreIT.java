@@ -111,7 +111,8 @@ class AbandonedRestoreIT {
     revertDirectories(reverted);
     assertThatThrownBy(() -> cluster.start(List.of(reverted.getFirst())))
         .hasMessageContaining("To give up a restore");
-    Path backup = createHighestBackup(reverted);
+    Path backup = root.resolve("final-backup");
+    runCommand("backup", "--group=0", "--index=2,3,4", "--final", "--output", backup).getOutput();
     long restartEpoch = System.currentTimeMillis();
     for (Principal replica : reverted) {
       DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
@@ -122,7 +123,6 @@ class AbandonedRestoreIT {
               "--input=" + backup,
               "--restart-group",
               "--epoch=" + restartEpoch,
-              "--keep-prepared-blocks",
               "--accept-loss-after=" + readManifest(backup).certifiedSequence())
           .getOutput();
     }
@@ -157,22 +157,6 @@ class AbandonedRestoreIT {
       DurableFiles.deleteRecursively(data);
       Files.move(getOriginalDirectory(replica), data);
     }
-  }
-
-  private Path createHighestBackup(List<Principal> sources) throws IOException {
-    Map<Path, BackupManifest> manifests = new HashMap<>();
-    for (Principal replica : sources.subList(0, Quorums.WEAK_QUORUM)) {
-      Path backup = root.resolve("backup-" + replica);
-      runCommand("backup", "--group=0", "--index=" + replica.index(), "--output", backup)
-          .getOutput();
-      manifests.put(backup, readManifest(backup));
-    }
-    return Collections.max(
-            manifests.entrySet(),
-            Map.Entry.comparingByValue(
-                Comparator.comparingLong(BackupManifest::certifiedEpoch)
-                    .thenComparingLong(BackupManifest::certifiedSequence)))
-        .getKey();
   }
 
   private BackupManifest readManifest(Path backup) throws IOException {

@@ -72,6 +72,9 @@ class ReplacedBlockIT {
         clearMarker(replica);
       }
       runCommand("backup", "--group=0", "--output", backup).getOutput();
+      for (int index = 0; index < 3; index++) {
+        runCommand("backup", "--group=0", "--index=" + index, "--output", backup + "-" + index).getOutput();
+      }
       for (Principal replica : replicas) {
         removeCertificates(replica);
       }
@@ -213,7 +216,7 @@ class ReplacedBlockIT {
         "restore",
         "--group=0",
         "--input",
-        backup,
+        backup, backup + "-0", backup + "-1", backup + "-2",
         "--restart-group",
         "--accept-loss-after",
         sequence);

@@ -1,5 +1,6 @@
 package dev.fenceline.server.process;
 
+import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.protocol.Principal;
@@ -137,6 +138,7 @@ public final class ReplicaProcess {
             network.getEnvironment(),
             hasSpareCore,
             ReplicaProcess::haltProcess);
+    RetiredDirectories.checkNotRetired(storage.directory().getPath());
     if (!storage.log().mayHaveLostRecords()) {
       RestartMarker.checkNotSuperseded(
           storage.directory(), RestartMarker.getClaimPath(directory.getDataRoot(), principal));

@@ -24,14 +24,15 @@ import java.util.Set;
 public final class DataDirectory implements AutoCloseable {
   public static final String LOG_DIRECTORY = "log";
   public static final String STATE_DIRECTORY = "state";
+  public static final String STAGING_DIRECTORY = "staging";
 
   private static final String FORMAT_VERSION = "1";
 
   /** The same layout under protocol version 4. It keeps release 0.2.0 from opening the data. */
   private static final String FINALIZED_FORMAT_VERSION = "2";
 
-  private static final String IDENTITY_FILE = "identity";
-  private static final String LOCK_FILE = "lock";
+  static final String IDENTITY_FILE = "identity";
+  static final String LOCK_FILE = "lock";
   private static final Set<String> NAMES_WITHOUT_DATA =
       Set.of(LOCK_FILE, IDENTITY_FILE + DurableFiles.TEMPORARY_SUFFIX, "lost+found");
 
@@ -98,6 +99,10 @@ public final class DataDirectory implements AutoCloseable {
 
   public Path getEvidencePath() {
     return path.resolve(EvidenceFiles.DIRECTORY_NAME);
+  }
+
+  public boolean hasLogOrState() throws IOException {
+    return DurableFiles.isPresent(getLogPath()) || DurableFiles.isPresent(getStatePath());
   }
 
   /** Returns whether the directory is formatted and has never held a log. */

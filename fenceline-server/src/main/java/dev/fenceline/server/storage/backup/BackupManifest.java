@@ -1,5 +1,9 @@
 package dev.fenceline.server.storage.backup;
 
+import java.util.List;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.crypto.Digests;
@@ -13,6 +17,7 @@ import java.util.Map;
  * The description of a backup. It is written last, so a directory without it is incomplete.
  *
  * @param files the SHA-256 digest of each file, by relative path
+ * @param finalIndexes the intact replicas that were retired with no certificate above this backup's
  */
 public record BackupManifest(
     @JsonProperty(value = "format_version", required = true) int formatVersion,
@@ -23,7 +28,8 @@ public record BackupManifest(
     @JsonProperty(value = "epoch", required = true) long epoch,
     @JsonProperty(value = "certified_epoch", required = true) long certifiedEpoch,
     @JsonProperty(value = "certified_sequence", required = true) long certifiedSequence,
-    @JsonProperty(value = "files", required = true) Map<String, String> files) {
+    @JsonProperty(value = "files", required = true) Map<String, String> files,
+ @JsonProperty("final_indexes") @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> finalIndexes) {
   static final int FORMAT_VERSION = 1;
 
   private static final String FILE_NAME = "backup.json";
@@ -49,6 +55,10 @@ public record BackupManifest(
               .formatted(file, manifest.clusterId, Digests.formatHex(clusterId)));
     }
     return manifest;
+  }
+
+  BackupManifest withFinalIndexes(List<Integer> indexes) {
+    return new BackupManifest(formatVersion, clusterId, group, sourceIndex, createdAt, epoch, certifiedEpoch, certifiedSequence, files, indexes);
   }
 
   void writeManifest(Path directory) throws IOException {

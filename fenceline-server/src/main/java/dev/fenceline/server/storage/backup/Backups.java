@@ -47,7 +47,6 @@ public final class Backups {
   }
 
   private static final int MAX_CAPTURE_ATTEMPTS = 20;
-  private static final String STAGING_DIRECTORY = "staging";
 
   private Backups() {}
 
@@ -91,7 +90,7 @@ public final class Backups {
       Duration commitTimeout,
       boolean allowsLostVotes)
       throws IOException, InterruptedException {
-    Path staging = dataPath.resolve(STAGING_DIRECTORY);
+    Path staging = dataPath.resolve(DataDirectory.STAGING_DIRECTORY);
     try {
       DurableFiles.deleteRecursively(staging);
       boolean hasLostVotes = captureReplica(dataPath, staging);
@@ -124,7 +123,7 @@ public final class Backups {
               log.epoch(),
               log.certified().getEpoch(),
               log.certified().getSequence(),
-              digests);
+              digests, List.of());
       manifest.writeManifest(output);
       return manifest;
     } catch (IOException exception) {
@@ -154,7 +153,7 @@ public final class Backups {
     restoreBackup(input, manifest, data, restartEpoch, keepsPreparedBlocks, () -> {});
   }
 
-  /** The same, and calls {@code listener} before the verified copy becomes the replica's data. */
+  /** The same, and calls {@code listener} once the copy is verified. Only after that call must {@code data} be empty. */
   public static void restoreBackup(
       Path input,
       BackupManifest manifest,
@@ -163,9 +162,8 @@ public final class Backups {
       boolean keepsPreparedBlocks,
       VerificationListener listener)
       throws IOException {
-    checkEmpty(data);
     data.markUsed();
-    Path staging = data.getPath().resolve(STAGING_DIRECTORY);
+    Path staging = data.getPath().resolve(DataDirectory.STAGING_DIRECTORY);
     DurableFiles.deleteRecursively(staging);
     try {
       checkDigests(input, manifest.files(), copyData(input, staging));
@@ -174,6 +172,7 @@ public final class Backups {
         PreparedBlocks.removeCertificates(staging.resolve(DataDirectory.LOG_DIRECTORY));
       }
       listener.onCopyVerified();
+      checkEmpty(data);
       RestartMarker.writeEpoch(data, restartEpoch.orElse(0));
       Files.move(staging.resolve(DataDirectory.STATE_DIRECTORY), data.getStatePath());
       DurableFiles.renameFile(staging.resolve(DataDirectory.LOG_DIRECTORY), data.getLogPath());
@@ -194,7 +193,7 @@ public final class Backups {
 
   /** Throws if a restore would replace data. */
   public static void checkEmpty(DataDirectory data) throws IOException {
-    if (DurableFiles.isPresent(data.getLogPath()) || DurableFiles.isPresent(data.getStatePath())) {
+    if (data.hasLogOrState()) {
       throw new IOException(
           "data directory " + data.getPath() + " holds data; move it away before a restore");
     }
@@ -229,15 +228,16 @@ public final class Backups {
             .formatted(dataPath, MAX_CAPTURE_ATTEMPTS, problem));
   }
 
+  /** Returns the log record with which a restored replica enters {@code restartEpoch}. */
+  public static LogRecord createRestartRecord(long restartEpoch) {
+    return LogRecord.newBuilder().setVoting(VotingRecord.newBuilder().setEpochProof(EpochProof.newBuilder().setEpoch(restartEpoch))).build();
+  }
+
   private static void enterEpoch(DataDirectory data, long epoch) throws IOException {
     FileLog.Options options = new FileLog.Options(FileLog.DEFAULT_SEGMENT_BYTES, 0);
     // Clearing the marker waits for the record and throws on failure, so no callback is needed.
     try (FileLog log = FileLog.open(data, options, _ -> {}, _ -> {})) {
-      log.append(
-          LogRecord.newBuilder()
-              .setVoting(
-                  VotingRecord.newBuilder().setEpochProof(EpochProof.newBuilder().setEpoch(epoch)))
-              .build());
+      log.append(createRestartRecord(epoch));
       log.setMayHaveLostRecords(false);
     }
   }
@@ -291,10 +291,16 @@ public final class Backups {
   private static String copyFile(Path source, Path target) throws IOException {
     try (DigestInputStream input =
             new DigestInputStream(
-                Files.newInputStream(source), MessageDigest.getInstance("SHA-256"));
+                Files.newInputStream(source), createSha256());
         OutputStream output = Files.newOutputStream(target)) {
       input.transferTo(output);
       return HexFormat.of().formatHex(input.getMessageDigest().digest());
+    }
+  }
+
+  static MessageDigest createSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(exception);
     }

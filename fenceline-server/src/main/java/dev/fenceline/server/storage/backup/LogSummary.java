@@ -20,17 +20,17 @@ import java.util.function.BinaryOperator;
  * @param committed the rank of the highest commit proof
  */
 public record LogSummary(long epoch, BlockId certified, BlockId committed) {
-  private static final Comparator<BlockId> BY_RANK =
+  public static final LogSummary EMPTY = new LogSummary(0, BlockId.getDefaultInstance(), BlockId.getDefaultInstance());
+
+  static final Comparator<BlockId> BY_RANK =
       Comparator.comparingLong(BlockId::getEpoch).thenComparingLong(BlockId::getSequence);
   public static final Comparator<LogSummary> BY_CERTIFICATE =
       Comparator.comparing(LogSummary::certified, BY_RANK);
 
   public static LogSummary readSummary(Path logDirectory) throws IOException {
-    LogSummary[] summary = {
-      new LogSummary(0, BlockId.getDefaultInstance(), BlockId.getDefaultInstance())
-    };
+    LogSummary[] summary = {EMPTY};
     try (LogReader reader = new LogReader(logDirectory)) {
-      reader.visitRecords((_, record) -> summary[0] = summary[0].addRecord(parseRecord(record)));
+      reader.visitRecords((_, record) -> summary[0] = summary[0].addRecord(record));
     }
     return summary[0];
   }
@@ -52,7 +52,9 @@ public record LogSummary(long epoch, BlockId certified, BlockId committed) {
     }
   }
 
-  private LogSummary addRecord(LogRecord record) {
+  /** Returns the summary of the log that continues with the record {@code bytes}. */
+  public LogSummary addRecord(ByteString bytes) {
+    LogRecord record = parseRecord(bytes);
     BinaryOperator<BlockId> maximum = BinaryOperator.maxBy(BY_RANK);
     BlockId proven = maximum.apply(committed, parseProvenRank(record));
     BlockId prepared =

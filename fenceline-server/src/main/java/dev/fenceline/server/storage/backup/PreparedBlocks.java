@@ -41,7 +41,8 @@ public final class PreparedBlocks {
     }
   }
 
-  private static Optional<ByteString> removeCertificate(LogSummary summary, ByteString bytes) {
+  /** Returns what remains of one record of the log that {@code summary} describes. */
+  public static Optional<ByteString> removeCertificate(LogSummary summary, ByteString bytes) {
     LogRecord record = LogSummary.parseRecord(bytes);
     if (summary.isAboveCommit(record.getPrepareCertificate().getBlock())) {
       return Optional.empty();
