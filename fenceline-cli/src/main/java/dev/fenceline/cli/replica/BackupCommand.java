@@ -1,6 +1,5 @@
 package dev.fenceline.cli.replica;
 
-import dev.fenceline.server.storage.backup.FinalBackups;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -8,6 +7,7 @@ import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
+import dev.fenceline.server.storage.backup.FinalBackups;
 import dev.fenceline.server.storage.backup.IncompleteReplicaException;
 import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
@@ -67,20 +67,29 @@ public final class BackupCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void createFinalBackup(ClusterDirectory directory) throws IOException, InterruptedException {
+  private void createFinalBackup(ClusterDirectory directory)
+      throws IOException, InterruptedException {
     GroupRestart.checkGroupIsStopped(directory.getConfig(), replicasOption.group, "--final");
     List<Map.Entry<Principal, LogSummary>> sources = listSources(directory);
     try (FinalBackups survivors = new FinalBackups()) {
       for (Map.Entry<Principal, LogSummary> source : sources) {
         Principal replica = source.getKey();
-        survivors.lockReplica(directory.getDataDirectory(replica), directory.getConfig().clusterId(), replica);
+        survivors.lockReplica(
+            directory.getDataDirectory(replica), directory.getConfig().clusterId(), replica);
       }
-      BackupManifest backup = survivors.retireReplicas(output, backUpHighestReplica(directory, sources.iterator()));
-      spec.commandLine().getErr().printf("Retired %s. The backup is final for the intact replicas with indexes %s%n", sources.stream().map(Map.Entry::getKey).toList(), backup.finalIndexes());
+      BackupManifest backup =
+          survivors.retireReplicas(output, backUpHighestReplica(directory, sources.iterator()));
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Retired %s. The backup is final for the intact replicas with indexes %s%n",
+              sources.stream().map(Map.Entry::getKey).toList(), backup.finalIndexes());
     }
   }
 
-  private BackupManifest backUpHighestReplica(ClusterDirectory directory, Iterator<Map.Entry<Principal, LogSummary>> sources) throws IOException, InterruptedException {
+  private BackupManifest backUpHighestReplica(
+      ClusterDirectory directory, Iterator<Map.Entry<Principal, LogSummary>> sources)
+      throws IOException, InterruptedException {
     while (true) {
       Map.Entry<Principal, LogSummary> source = sources.next();
       try {

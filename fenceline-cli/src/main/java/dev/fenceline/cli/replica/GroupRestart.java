@@ -1,12 +1,5 @@
 package dev.fenceline.cli.replica;
 
-import java.util.ArrayList;
-import dev.fenceline.server.storage.backup.Backups;
-import java.util.Map;
-import java.util.Optional;
-import java.io.PrintWriter;
-import dev.fenceline.server.storage.backup.RestartChoice;
-import dev.fenceline.server.storage.backup.RestartToken;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -15,16 +8,22 @@ import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.backup.BackupManifest;
-import dev.fenceline.server.storage.backup.LogSummary;
+import dev.fenceline.server.storage.backup.Backups;
+import dev.fenceline.server.storage.backup.RestartChoice;
+import dev.fenceline.server.storage.backup.RestartToken;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -60,46 +59,65 @@ final class GroupRestart {
   @Option(
       names = "--token",
       paramLabel = "TOKEN",
-      description = "What the restore on the group's first host printed. It fixes the backup, the last kept sequence and the epoch.")
+      description =
+          "What the restore on the group's first host printed. It fixes the backup, the last kept sequence and the epoch.")
   @Nullable String tokenText;
 
   /** What every host of the group restores. */
   record Selection(Path input, BackupManifest backup, RestartToken token) {}
 
   /** Checks the restart, and selects one of {@code backups}. */
-  Selection selectBackup(ClusterDirectory directory, Map<Path, BackupManifest> backups, List<Principal> replicas, PrintWriter output) throws IOException {
+  Selection selectBackup(
+      ClusterDirectory directory,
+      Map<Path, BackupManifest> backups,
+      List<Principal> replicas,
+      PrintWriter output)
+      throws IOException {
     Selection selection =
         tokenText == null
-            ? chooseBackup(backups, directory.getConfig().log(), replicas.getFirst().group(), output)
+            ? chooseBackup(
+                backups, directory.getConfig().log(), replicas.getFirst().group(), output)
             : findBackup(backups, tokenText);
     checkEpoch(directory, selection.backup(), replicas, selection.token().restartEpoch());
     return selection;
   }
 
-  private Selection chooseBackup(Map<Path, BackupManifest> backups, MembershipLog log, int group, PrintWriter output) throws IOException {
+  private Selection chooseBackup(
+      Map<Path, BackupManifest> backups, MembershipLog log, int group, PrintWriter output)
+      throws IOException {
     List<RestartChoice.Input<Path>> inputs = new ArrayList<>();
     for (Map.Entry<Path, BackupManifest> entry : backups.entrySet()) {
-      inputs.add(new RestartChoice.Input<>(entry.getKey(), Backups.readLogSummary(entry.getKey(), entry.getValue()), entry.getValue().finalIndexes()));
+      inputs.add(
+          new RestartChoice.Input<>(
+              entry.getKey(),
+              Backups.readLogSummary(entry.getKey(), entry.getValue()),
+              entry.getValue().finalIndexes()));
     }
     RestartChoice<Path> choice = RestartChoice.chooseBackup(inputs, log, group);
     Path input = choice.input().backup();
     long keptSequence = choice.getKeptSequence();
     String description =
-        "backup %s is kept up to sequence=%d, and %s".formatted(input, keptSequence,
-            choice.keepsPreparedBlocks()
-                ? "holds every certified commit unless more than 4 members are lost or lying"
-                : "may lack later commits, because " + choice.lossCause());
+        "backup %s is kept up to sequence=%d, and %s"
+            .formatted(
+                input,
+                keptSequence,
+                choice.keepsPreparedBlocks()
+                    ? "holds every certified commit unless more than 4 members are lost or lying"
+                    : "may lack later commits, because " + choice.lossCause());
     if (!Objects.equals(acceptedSequence, keptSequence)) {
-      throw new IOException("%s. Confirm that with --accept-loss-after %d".formatted(description, keptSequence));
+      throw new IOException(
+          "%s. Confirm that with --accept-loss-after %d".formatted(description, keptSequence));
     }
     output.println("The " + description);
     long epoch = Objects.requireNonNullElse(requestedEpoch, System.currentTimeMillis());
-    return new Selection(input, Objects.requireNonNull(backups.get(input)), new RestartToken(epoch, keptSequence));
+    return new Selection(
+        input, Objects.requireNonNull(backups.get(input)), new RestartToken(epoch, keptSequence));
   }
 
   private Selection findBackup(Map<Path, BackupManifest> backups, String text) throws IOException {
     if (acceptedSequence != null || requestedEpoch != null) {
-      throw new IOException("--token excludes --accept-loss-after and --epoch, since it has both values");
+      throw new IOException(
+          "--token excludes --accept-loss-after and --epoch, since it has both values");
     }
     for (Map.Entry<Path, BackupManifest> entry : backups.entrySet()) {
       Optional<RestartToken> token = RestartToken.parseToken(text, entry.getValue());
@@ -108,10 +126,13 @@ final class GroupRestart {
       }
     }
     throw new IOException(
-        "--token=%s matches none of the backups %s; copy the token and the backup that the restore on the first host named".formatted(text, backups.keySet()));
+        "--token=%s matches none of the backups %s; copy the token and the backup that the restore on the first host named"
+            .formatted(text, backups.keySet()));
   }
 
-  private static void checkEpoch(ClusterDirectory directory, BackupManifest backup, List<Principal> replicas, long epoch) throws IOException {
+  private static void checkEpoch(
+      ClusterDirectory directory, BackupManifest backup, List<Principal> replicas, long epoch)
+      throws IOException {
     checkGroupIsStopped(directory.getConfig(), backup.group(), "--restart-group");
     long nowMs = System.currentTimeMillis();
     if (epoch <= backup.epoch()
@@ -160,7 +181,8 @@ final class GroupRestart {
     }
   }
 
-  static void checkGroupIsStopped(ClusterConfig config, int group, String option) throws IOException {
+  static void checkGroupIsStopped(ClusterConfig config, int group, String option)
+      throws IOException {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       Principal replica = Principal.ofReplica(group, index);
       if (isListening(config.getMember(replica))) {

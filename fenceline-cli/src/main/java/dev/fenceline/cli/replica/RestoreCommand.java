@@ -1,21 +1,21 @@
 package dev.fenceline.cli.replica;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.io.PrintWriter;
-import dev.fenceline.server.storage.backup.RestartToken;
-import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
+import dev.fenceline.server.storage.backup.RestartToken;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,13 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin DirectoryOption directoryOption;
   @Mixin LocalReplicasOption replicasOption;
 
-  @Option(names = "--input", required = true, arity = "1..*", paramLabel = "PATH", description = "The backup. With --restart-group, the backups of all survivors, of which the command chooses one.")
+  @Option(
+      names = "--input",
+      required = true,
+      arity = "1..*",
+      paramLabel = "PATH",
+      description =
+          "The backup. With --restart-group, the backups of all survivors, of which the command chooses one.")
   List<Path> inputs;
 
   @ArgGroup(exclusive = false)
@@ -52,7 +58,9 @@ public final class RestoreCommand implements Callable<Integer> {
     List<Principal> replicas = replicasOption.listReplicas(directory);
     Map<Path, BackupManifest> backups = readManifests(directory);
     if (restart == null && backups.size() > 1) {
-      throw new ParameterException(spec.commandLine(), "--input names %d backups; expected 1 without --restart-group".formatted(backups.size()));
+      throw new ParameterException(
+          spec.commandLine(),
+          "--input names %d backups; expected 1 without --restart-group".formatted(backups.size()));
     }
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
@@ -64,7 +72,8 @@ public final class RestoreCommand implements Callable<Integer> {
     if (restart == null) {
       restoreReplicas(directory, replicas, inputs.getFirst(), backups.values().iterator().next());
     } else {
-      restartReplicas(directory, replicas, restart.selectBackup(directory, backups, replicas, getOutput()));
+      restartReplicas(
+          directory, replicas, restart.selectBackup(directory, backups, replicas, getOutput()));
     }
     return 0;
   }
@@ -74,14 +83,18 @@ public final class RestoreCommand implements Callable<Integer> {
     for (Path input : inputs) {
       BackupManifest backup = BackupManifest.readManifest(input, directory.getConfig().clusterId());
       if (backup.group() != replicasOption.group) {
-        throw new IOException("backup %s has group=%d; expected %d".formatted(input, backup.group(), replicasOption.group));
+        throw new IOException(
+            "backup %s has group=%d; expected %d"
+                .formatted(input, backup.group(), replicasOption.group));
       }
       backups.put(input, backup);
     }
     return backups;
   }
 
-  private void restoreReplicas(ClusterDirectory directory, List<Principal> replicas, Path input, BackupManifest backup) throws IOException {
+  private void restoreReplicas(
+      ClusterDirectory directory, List<Principal> replicas, Path input, BackupManifest backup)
+      throws IOException {
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
         Backups.restoreBackup(input, backup, data, OptionalLong.empty(), true);
@@ -90,7 +103,9 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restartReplicas(ClusterDirectory directory, List<Principal> replicas, GroupRestart.Selection selection) throws IOException {
+  private void restartReplicas(
+      ClusterDirectory directory, List<Principal> replicas, GroupRestart.Selection selection)
+      throws IOException {
     RestartToken token = selection.token();
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
@@ -108,15 +123,29 @@ public final class RestoreCommand implements Callable<Integer> {
       printRestored(replica, token.keptSequence());
     }
     if (replicas.size() < Quorums.GROUP_SIZE) {
-      getOutput().printf("Restore the group's other replicas from a copy of %s, with --restart-group --token %s, which implies --epoch %d%n", selection.input(), token.formatToken(selection.backup()), token.restartEpoch());
+      getOutput()
+          .printf(
+              "Restore the group's other replicas from a copy of %s, with --restart-group --token %s, which implies --epoch %d%n",
+              selection.input(), token.formatToken(selection.backup()), token.restartEpoch());
     }
-    getOutput().printf("Once started, the group is suspended until you run: fenceline group accept-restore --group %d%n", replicasOption.group);
+    getOutput()
+        .printf(
+            "Once started, the group is suspended until you run: fenceline group accept-restore --group %d%n",
+            replicasOption.group);
   }
 
-  private void retireOldData(ClusterDirectory directory, Principal replica, DataDirectory data, long restartEpoch) throws IOException {
-    List<Path> retired = new ArrayList<>(RetiredDirectories.retireSiblings(data.getPath(), directory.getConfig().clusterId(), replica));
+  private void retireOldData(
+      ClusterDirectory directory, Principal replica, DataDirectory data, long restartEpoch)
+      throws IOException {
+    List<Path> retired =
+        new ArrayList<>(
+            RetiredDirectories.retireSiblings(
+                data.getPath(), directory.getConfig().clusterId(), replica));
     RetiredDirectories.archiveContent(data, restartEpoch).ifPresent(retired::add);
-    retired.forEach(path -> getOutput().printf("Retired the old data in %s; delete it after the acceptance%n", path));
+    retired.forEach(
+        path ->
+            getOutput()
+                .printf("Retired the old data in %s; delete it after the acceptance%n", path));
   }
 
   private void printRestored(Principal replica, long sequence) {

@@ -6,8 +6,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Request;
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 

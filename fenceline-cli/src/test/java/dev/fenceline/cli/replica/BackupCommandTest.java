@@ -1,12 +1,8 @@
 package dev.fenceline.cli.replica;
 
-import dev.fenceline.server.storage.log.LogReader;
-import java.util.Optional;
-import dev.fenceline.server.storage.RetiredDirectories;
-import java.util.stream.Stream;
 import static dev.fenceline.cli.CommandResult.runCommand;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
@@ -20,13 +16,17 @@ import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.log.FileLog;
+import dev.fenceline.server.storage.log.LogReader;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,7 +133,8 @@ class BackupCommandTest {
     writeState(3, StoredHistory.COMPLETE);
     // Rewriting a log sets its lost-votes marker.
     LogReader.rewriteCopy(getDataPath(2).resolve("log"), Optional::of);
-    CommandResult result = runOnGroup("backup", "--final", "--index=0,1,2", "--output", root.resolve("a"));
+    CommandResult result =
+        runOnGroup("backup", "--final", "--index=0,1,2", "--output", root.resolve("a"));
 
     assertThat(result.errors()).contains("indexes [0, 1]");
     assertRetired(getDataPath(0));
@@ -145,20 +146,32 @@ class BackupCommandTest {
   void restoresTheFirstHostsChoiceOnEveryHost() throws IOException {
     for (int index = 0; index < 3; index++) {
       writeState(index, StoredHistory.COMPLETE);
-      runOnGroup("backup", "--final", "--index=" + index, "--output", root.resolve("b" + index)).getOutput();
+      runOnGroup("backup", "--final", "--index=" + index, "--output", root.resolve("b" + index))
+          .getOutput();
     }
     String output =
-        runOnGroup("restore", "--index=0", "--restart-group", "--accept-loss-after=0", "--input", root.resolve("b0"), root.resolve("b1"), root.resolve("b2")).getOutput();
+        runOnGroup(
+                "restore",
+                "--index=0",
+                "--restart-group",
+                "--accept-loss-after=0",
+                "--input",
+                root.resolve("b0"),
+                root.resolve("b1"),
+                root.resolve("b2"))
+            .getOutput();
     assertThat(output).contains("holds every certified commit", "a copy of " + root.resolve("b0"));
     String token = output.replaceAll("(?s).*--token ([-0-9a-f]+).*", "$1");
 
     assertThat(restoreWithToken("b1", token).errors()).contains("matches none");
-    assertThat(restoreWithToken("b0", token.replace("-0-", "-1-")).errors()).contains("matches none");
+    assertThat(restoreWithToken("b0", token.replace("-0-", "-1-")).errors())
+        .contains("matches none");
     assertRetired(getDataPath(1));
     restoreWithToken("b0", token).getOutput();
 
     RetiredDirectories.checkNotRetired(getDataPath(1));
-    assertThat(getDataPath(1).resolve("restart")).hasSameTextualContentAs(getDataPath(0).resolve("restart"));
+    assertThat(getDataPath(1).resolve("restart"))
+        .hasSameTextualContentAs(getDataPath(0).resolve("restart"));
   }
 
   @Test
@@ -170,7 +183,14 @@ class BackupCommandTest {
     Path renamed = Files.move(getDataPath(1), getDataPath(1).resolveSibling("old"));
     long epoch = System.currentTimeMillis();
 
-    runOnGroup("restore", "--restart-group", "--accept-loss-after=0", "--epoch=" + epoch, "--input", root.resolve("backup")).getOutput();
+    runOnGroup(
+            "restore",
+            "--restart-group",
+            "--accept-loss-after=0",
+            "--epoch=" + epoch,
+            "--input",
+            root.resolve("backup"))
+        .getOutput();
 
     Path archive = getDataPath(0).resolve("before-" + epoch);
     assertThat(archive.toFile().list()).contains("identity", "log", "state");
@@ -181,7 +201,8 @@ class BackupCommandTest {
   }
 
   private static void assertRetired(Path dataPath) {
-    assertThatThrownBy(() -> RetiredDirectories.checkNotRetired(dataPath)).hasMessageContaining("has retired it");
+    assertThatThrownBy(() -> RetiredDirectories.checkNotRetired(dataPath))
+        .hasMessageContaining("has retired it");
   }
 
   private Path getDataPath(int index) {
@@ -189,11 +210,21 @@ class BackupCommandTest {
   }
 
   private CommandResult restoreWithToken(String backup, String token) {
-    return runOnGroup("restore", "--index=1", "--restart-group", "--token=" + token, "--input", root.resolve(backup));
+    return runOnGroup(
+        "restore",
+        "--index=1",
+        "--restart-group",
+        "--token=" + token,
+        "--input",
+        root.resolve(backup));
   }
 
   private CommandResult runOnGroup(Object... arguments) {
-    return runCommand(Stream.concat(Stream.of(arguments), Stream.of("--directory=" + root.resolve("cluster"), "--group=0")).toArray());
+    return runCommand(
+        Stream.concat(
+                Stream.of(arguments),
+                Stream.of("--directory=" + root.resolve("cluster"), "--group=0"))
+            .toArray());
   }
 
   private CommandResult runBackup() {

@@ -1,7 +1,7 @@
 package dev.fenceline.cli.replica;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -173,21 +173,15 @@ class RecoveryIT {
     cluster.kill(REPLICAS);
     String sequence =
         runCommand(0, "backup", "--index", "0,3,6", "--final", "--output", backup)
-.replaceAll("(?s).*certified_sequence=([0-9]+).*", "$1");
-    assertThatThrownBy(() -> cluster.start(List.of(REPLICAS.get(3)))).hasMessageContaining("has retired it");
+            .replaceAll("(?s).*certified_sequence=([0-9]+).*", "$1");
+    assertThatThrownBy(() -> cluster.start(List.of(REPLICAS.get(3))))
+        .hasMessageContaining("has retired it");
     for (Principal replica : REPLICAS) {
       DurableFiles.deleteRecursively(getDataPath(replica));
     }
     assertThat(runCommand(1, "restore", "--input", backup, "--restart-group"))
         .contains("--accept-loss-after " + sequence);
-    runCommand(
-        0,
-        "restore",
-        "--input",
-        backup,
-        "--restart-group",
-        "--accept-loss-after",
-        sequence);
+    runCommand(0, "restore", "--input", backup, "--restart-group", "--accept-loss-after", sequence);
     cluster.start(REPLICAS);
     assertThat(cluster.getStatus())
         .allMatch(report -> report.status().orElseThrow().getEpoch() > Integer.MAX_VALUE);

@@ -1,11 +1,9 @@
 package dev.fenceline.cli.replica;
 
-import java.io.File;
-import dev.fenceline.protocol.json.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
@@ -16,7 +14,9 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.json.Json;
 import dev.fenceline.server.storage.DurableFiles;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

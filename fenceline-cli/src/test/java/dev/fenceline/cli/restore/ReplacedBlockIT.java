@@ -73,7 +73,8 @@ class ReplacedBlockIT {
       }
       runCommand("backup", "--group=0", "--output", backup).getOutput();
       for (int index = 0; index < 3; index++) {
-        runCommand("backup", "--group=0", "--index=" + index, "--output", backup + "-" + index).getOutput();
+        runCommand("backup", "--group=0", "--index=" + index, "--output", backup + "-" + index)
+            .getOutput();
       }
       for (Principal replica : replicas) {
         removeCertificates(replica);
@@ -216,7 +217,10 @@ class ReplacedBlockIT {
         "restore",
         "--group=0",
         "--input",
-        backup, backup + "-0", backup + "-1", backup + "-2",
+        backup,
+        backup + "-0",
+        backup + "-1",
+        backup + "-2",
         "--restart-group",
         "--accept-loss-after",
         sequence);

@@ -1,6 +1,5 @@
 package dev.fenceline.server.process;
 
-import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.protocol.Principal;
@@ -19,6 +18,7 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.replica.Replica;
 import dev.fenceline.server.replica.ReplicaObserver;
 import dev.fenceline.server.storage.RestartMarker;
+import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.transport.NettyNode;

@@ -1,15 +1,16 @@
 package dev.fenceline.server.storage;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.nio.file.Files;
+import dev.fenceline.protocol.Principal;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.fenceline.protocol.Principal;
 import java.util.Set;
+
 /**
  * Marks data directories on which no replica may start again. Unlike a host's restart epoch, the
  * marker is inside the directory, so it follows the disk to any host.
@@ -39,7 +40,8 @@ public final class RetiredDirectories {
    *
    * @return the subdirectory, or empty if there was neither a log, a state nor a marker
    */
-  public static Optional<Path> archiveContent(DataDirectory data, long restartEpoch) throws IOException {
+  public static Optional<Path> archiveContent(DataDirectory data, long restartEpoch)
+      throws IOException {
     Path marker = data.getPath().resolve(MARKER_FILE);
     if (!data.hasLogOrState() && !DurableFiles.isPresent(marker)) {
       return Optional.empty();
@@ -53,7 +55,12 @@ public final class RetiredDirectories {
       if (name.equals(DataDirectory.IDENTITY_FILE)) {
         DurableFiles.replaceFile(archive.resolve(name), Files.readAllBytes(file));
       } else if (!name.startsWith(ARCHIVE_PREFIX)
-          && !Set.of(MARKER_FILE, DataDirectory.LOCK_FILE, DataDirectory.STAGING_DIRECTORY, "lost+found").contains(name)) {
+          && !Set.of(
+                  MARKER_FILE,
+                  DataDirectory.LOCK_FILE,
+                  DataDirectory.STAGING_DIRECTORY,
+                  "lost+found")
+              .contains(name)) {
         DurableFiles.renameFile(file, archive.resolve(name));
       }
     }
@@ -63,7 +70,8 @@ public final class RetiredDirectories {
   }
 
   /** Retires and returns the other directories of {@code replica} beside {@code dataPath}. */
-  public static List<Path> retireSiblings(Path dataPath, ByteString clusterId, Principal replica) throws IOException {
+  public static List<Path> retireSiblings(Path dataPath, ByteString clusterId, Principal replica)
+      throws IOException {
     List<Path> retired = new ArrayList<>();
     for (Path sibling : DurableFiles.listFiles(Objects.requireNonNull(dataPath.getParent()))) {
       if (hasIdentity(sibling, clusterId, replica) && !Files.isSameFile(sibling, dataPath)) {

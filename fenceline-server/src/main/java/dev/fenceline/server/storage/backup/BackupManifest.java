@@ -1,16 +1,16 @@
 package dev.fenceline.server.storage.backup;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -29,7 +29,10 @@ public record BackupManifest(
     @JsonProperty(value = "certified_epoch", required = true) long certifiedEpoch,
     @JsonProperty(value = "certified_sequence", required = true) long certifiedSequence,
     @JsonProperty(value = "files", required = true) Map<String, String> files,
- @JsonProperty("final_indexes") @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> finalIndexes) {
+    @JsonProperty("final_indexes")
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> finalIndexes) {
   static final int FORMAT_VERSION = 1;
 
   private static final String FILE_NAME = "backup.json";
@@ -58,7 +61,17 @@ public record BackupManifest(
   }
 
   BackupManifest withFinalIndexes(List<Integer> indexes) {
-    return new BackupManifest(formatVersion, clusterId, group, sourceIndex, createdAt, epoch, certifiedEpoch, certifiedSequence, files, indexes);
+    return new BackupManifest(
+        formatVersion,
+        clusterId,
+        group,
+        sourceIndex,
+        createdAt,
+        epoch,
+        certifiedEpoch,
+        certifiedSequence,
+        files,
+        indexes);
   }
 
   void writeManifest(Path directory) throws IOException {

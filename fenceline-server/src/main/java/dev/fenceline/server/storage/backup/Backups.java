@@ -123,7 +123,8 @@ public final class Backups {
               log.epoch(),
               log.certified().getEpoch(),
               log.certified().getSequence(),
-              digests, List.of());
+              digests,
+              List.of());
       manifest.writeManifest(output);
       return manifest;
     } catch (IOException exception) {
@@ -153,7 +154,10 @@ public final class Backups {
     restoreBackup(input, manifest, data, restartEpoch, keepsPreparedBlocks, () -> {});
   }
 
-  /** The same, and calls {@code listener} once the copy is verified. Only after that call must {@code data} be empty. */
+  /**
+   * The same, and calls {@code listener} once the copy is verified. Only after that call must
+   * {@code data} be empty.
+   */
   public static void restoreBackup(
       Path input,
       BackupManifest manifest,
@@ -230,7 +234,10 @@ public final class Backups {
 
   /** Returns the log record with which a restored replica enters {@code restartEpoch}. */
   public static LogRecord createRestartRecord(long restartEpoch) {
-    return LogRecord.newBuilder().setVoting(VotingRecord.newBuilder().setEpochProof(EpochProof.newBuilder().setEpoch(restartEpoch))).build();
+    return LogRecord.newBuilder()
+        .setVoting(
+            VotingRecord.newBuilder().setEpochProof(EpochProof.newBuilder().setEpoch(restartEpoch)))
+        .build();
   }
 
   private static void enterEpoch(DataDirectory data, long epoch) throws IOException {
@@ -290,8 +297,7 @@ public final class Backups {
 
   private static String copyFile(Path source, Path target) throws IOException {
     try (DigestInputStream input =
-            new DigestInputStream(
-                Files.newInputStream(source), createSha256());
+            new DigestInputStream(Files.newInputStream(source), createSha256());
         OutputStream output = Files.newOutputStream(target)) {
       input.transferTo(output);
       return HexFormat.of().formatHex(input.getMessageDigest().digest());

@@ -1,16 +1,17 @@
 package dev.fenceline.server.storage.backup;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import dev.fenceline.server.storage.DataDirectory;
-import java.io.IOException;
-import java.util.List;
-import dev.fenceline.server.storage.log.LogReader;
-import java.util.Map;
-import java.nio.file.Path;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.RetiredDirectories;
+import dev.fenceline.server.storage.log.LogReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+
 /**
  * Makes a backup final: it retires the replicas that the backup covers, so that they cannot vote
  * after it. {@link RestartChoice} relies on that.
@@ -19,7 +20,8 @@ public final class FinalBackups implements AutoCloseable {
   private final Map<Integer, DataDirectory> directories = new TreeMap<>();
 
   /** Keeps {@code replica} from starting until {@link #close}. Throws if it is running. */
-  public void lockReplica(Path dataPath, ByteString clusterId, Principal replica) throws IOException {
+  public void lockReplica(Path dataPath, ByteString clusterId, Principal replica)
+      throws IOException {
     directories.put(replica.index(), DataDirectory.open(dataPath, clusterId, replica));
   }
 
@@ -34,7 +36,8 @@ public final class FinalBackups implements AutoCloseable {
     for (Map.Entry<Integer, DataDirectory> entry : directories.entrySet()) {
       Path log = entry.getValue().getLogPath();
       RetiredDirectories.retireDirectory(entry.getValue().getPath());
-      if (isIntact(log) && LogSummary.BY_CERTIFICATE.compare(LogSummary.readSummary(log), copy) <= 0) {
+      if (isIntact(log)
+          && LogSummary.BY_CERTIFICATE.compare(LogSummary.readSummary(log), copy) <= 0) {
         finalIndexes.add(entry.getKey());
       }
     }

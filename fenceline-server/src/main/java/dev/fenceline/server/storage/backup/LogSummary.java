@@ -20,7 +20,8 @@ import java.util.function.BinaryOperator;
  * @param committed the rank of the highest commit proof
  */
 public record LogSummary(long epoch, BlockId certified, BlockId committed) {
-  public static final LogSummary EMPTY = new LogSummary(0, BlockId.getDefaultInstance(), BlockId.getDefaultInstance());
+  public static final LogSummary EMPTY =
+      new LogSummary(0, BlockId.getDefaultInstance(), BlockId.getDefaultInstance());
 
   static final Comparator<BlockId> BY_RANK =
       Comparator.comparingLong(BlockId::getEpoch).thenComparingLong(BlockId::getSequence);

@@ -1,14 +1,15 @@
 package dev.fenceline.server.storage.backup;
 
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockId;
+import dev.fenceline.protocol.wire.Restore;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import dev.fenceline.protocol.config.MembershipLog;
 import org.jspecify.annotations.Nullable;
-import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.wire.Restore;
-import dev.fenceline.protocol.restore.Restores;
+
 /**
  * The backup from which a group restarts, and whether it keeps its {@link PreparedBlocks}.
  *
@@ -25,16 +26,20 @@ public record RestartChoice<T>(Input<T> input, @Nullable String lossCause) {
   public record Input<T>(T backup, LogSummary log, List<Integer> finalIndexes) {}
 
   /** Chooses among at least one backup of {@code group}. */
-  public static <T> RestartChoice<T> chooseBackup(List<Input<T>> inputs, MembershipLog membership, int group) {
-    Comparator<Input<T>> byCommit = Comparator.comparing(input -> input.log().committed(), LogSummary.BY_RANK);
-    Comparator<Input<T>> byCertificate = Comparator.comparing(Input::log, LogSummary.BY_CERTIFICATE);
+  public static <T> RestartChoice<T> chooseBackup(
+      List<Input<T>> inputs, MembershipLog membership, int group) {
+    Comparator<Input<T>> byCommit =
+        Comparator.comparing(input -> input.log().committed(), LogSummary.BY_RANK);
+    Comparator<Input<T>> byCertificate =
+        Comparator.comparing(Input::log, LogSummary.BY_CERTIFICATE);
     Input<T> highest =
         inputs.stream()
             .filter(input -> !input.finalIndexes().isEmpty())
             .max(byCertificate.thenComparing(byCommit))
             .orElse(inputs.getFirst());
     String lossCause = findLossCause(highest.log(), inputs, membership, group);
-    return new RestartChoice<>(lossCause == null ? highest : Collections.max(inputs, byCommit), lossCause);
+    return new RestartChoice<>(
+        lossCause == null ? highest : Collections.max(inputs, byCommit), lossCause);
   }
 
   public boolean keepsPreparedBlocks() {
@@ -42,14 +47,20 @@ public record RestartChoice<T>(Input<T> input, @Nullable String lossCause) {
   }
 
   public long getKeptSequence() {
-    return (keepsPreparedBlocks() ? input.log().certified() : input.log().committed()).getSequence();
+    return (keepsPreparedBlocks() ? input.log().certified() : input.log().committed())
+        .getSequence();
   }
 
-  private static <T> @Nullable String findLossCause(LogSummary highest, List<Input<T>> inputs, MembershipLog membership, int group) {
+  private static <T> @Nullable String findLossCause(
+      LogSummary highest, List<Input<T>> inputs, MembershipLog membership, int group) {
     List<Restore> restores = membership.listRestores(group);
     // A replica that was retired for an earlier restore has voted again since.
     long historyEpoch =
-        restores.stream().mapToLong(Restore::getRestartEpoch).filter(epoch -> epoch <= highest.epoch()).max().orElse(0);
+        restores.stream()
+            .mapToLong(Restore::getRestartEpoch)
+            .filter(epoch -> epoch <= highest.epoch())
+            .max()
+            .orElse(0);
     long survivorCount =
         inputs.stream()
             .filter(input -> input.log().epoch() >= historyEpoch)
@@ -57,22 +68,26 @@ public record RestartChoice<T>(Input<T> input, @Nullable String lossCause) {
             .distinct()
             .count();
     if (survivorCount < MIN_SURVIVOR_COUNT) {
-      return "the inputs include final backups of %d intact replicas; expected at least %d".formatted(survivorCount, MIN_SURVIVOR_COUNT);
+      return "the inputs include final backups of %d intact replicas; expected at least %d"
+          .formatted(survivorCount, MIN_SURVIVOR_COUNT);
     }
     BlockId certified = highest.certified();
     for (Input<T> input : inputs) {
       if (input.log().certified().getEpoch() > certified.getEpoch()
           || LogSummary.BY_RANK.compare(input.log().committed(), certified) > 0) {
-        return "backup %s shows that the group ran after the final backups".formatted(input.backup());
+        return "backup %s shows that the group ran after the final backups"
+            .formatted(input.backup());
       }
     }
     for (Restore restore : restores) {
       if (Restores.isLost(restore, certified.getEpoch(), certified.getSequence())) {
-        return "the restore with restart_epoch=%d has dropped the blocks after sequence=%d".formatted(restore.getRestartEpoch(), restore.getKeptSequence());
+        return "the restore with restart_epoch=%d has dropped the blocks after sequence=%d"
+            .formatted(restore.getRestartEpoch(), restore.getKeptSequence());
       }
     }
     boolean hasLaterPin =
-        membership.listReplacementsAfter(group, certified.getEpoch()).stream().anyMatch(replacement -> replacement.pin() != null);
+        membership.listReplacementsAfter(group, certified.getEpoch()).stream()
+            .anyMatch(replacement -> replacement.pin() != null);
     return hasLaterPin || membership.getAcceptedRestartEpoch(group) > highest.epoch()
         ? "the membership log shows that the group ran after the final backups"
         : null;
