@@ -1,6 +1,7 @@
 package dev.fenceline.admin.restore;
 
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -250,7 +251,16 @@ final class CertifiedChain {
   }
 
   private void flushSteps(List<RestoreRequest.Builder> steps) throws IOException {
-    session.runSteps(head.receipt(), steps);
+    try {
+      session.runSteps(head.receipt(), steps);
+    } catch (IOException exception) {
+      throw new IOException(
+          "the external service's record does not continue the backup: %s. Restore another backup, or stop the shard and add --ignore-unreachable"
+              .formatted(
+                  RecoverySession.requireRefusal(
+                      exception, FencelineException.Code.INVALID_ARGUMENT)),
+          exception);
+    }
     steps.clear();
   }
 }

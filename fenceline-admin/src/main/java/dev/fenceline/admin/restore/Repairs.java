@@ -1,7 +1,6 @@
 package dev.fenceline.admin.restore;
 
 import dev.fenceline.admin.receipt.CertificateSource;
-import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.restore.RepairIds;
@@ -78,13 +77,19 @@ public final class Repairs {
     List<PartStatus> statuses = new ArrayList<>();
     for (Map.Entry<Integer, Map<DecisionKey, MissingPart>> parts : partsByGroup.entrySet()) {
       int group = parts.getKey();
-      Inspection inspection = session.inspectGroup(group);
-      if (inspection.isSuspended()) {
-        throw new IOException(Restores.describeSuspension(group));
+      // A suspended home may yet get back the compensation of its decision.
+      for (int homeGroup :
+          parts.getValue().values().stream()
+              .filter(missing -> !missing.getPart().isEmpty())
+              .map(missing -> session.getConfig().getGroup(missing.getDecision().getHome()))
+              .filter(home -> !session.getLog().isExcluded(home))
+              .distinct()
+              .toList()) {
+        readRunningHead(session, homeGroup);
       }
       access.awaitMembership(group);
       statuses.addAll(
-          new Repairs(session, inspection.receipt())
+          new Repairs(session, readRunningHead(session, group))
               .commitRepairs(
                   parts.getValue().values().stream()
                       .filter(
@@ -98,6 +103,14 @@ public final class Repairs {
                       .toList()));
     }
     return statuses;
+  }
+
+  private static Receipt readRunningHead(RecoverySession session, int group) throws IOException {
+    Receipt head = session.inspectGroup(group).receipt();
+    if (head.getIsSuspended()) {
+      throw new IOException(Restores.describeSuspension(group));
+    }
+    return head;
   }
 
   /** A plan that no source has any more was not applied by the current history of its groups. */

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -72,6 +73,7 @@ class RandomRestoreTest {
   private boolean hasLateFiles;
   private boolean hasFeasibleFiles;
   private boolean usesSeparateDirectories;
+  private boolean interruptsAcceptances;
 
   /** An earlier acceptance may have resumed without the certificates of the runs before this. */
   private int firstBindingRunIndex;
@@ -176,6 +178,16 @@ class RandomRestoreTest {
     usesSeparateDirectories = true;
     hasLateFiles = seed % 2 == 1;
     hasFeasibleFiles = !hasLateFiles;
+    keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
+  }
+
+  /**
+   * Messages and new decisions arrive between the steps, and the first command dies at any of them.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryKnownOutcomeAfterInterruptionsUnderLoad(long seed) throws IOException {
+    interruptsAcceptances = true;
     keepsEveryKnownOutcomeAndReportsEveryMissingEffect(seed);
   }
 
@@ -286,12 +298,32 @@ class RandomRestoreTest {
     }
     List<String> files =
         planner.writeHistory(directory, listSavedRuns(), supply == Supply.ALL_EFFECTS);
+    if (interruptsAcceptances) {
+      interruptAcceptance(files);
+    }
     EngineCluster.Acceptance acceptance =
         usesSeparateDirectories
             ? acceptInNewDirectory(files)
             : cluster.acceptRestores(directory, files);
     assertThat(acceptance.hasResumed()).as(acceptance.summary()).isTrue();
     reportedNames.addAll(acceptance.missingNames());
+  }
+
+  private void interruptAcceptance(List<String> files) throws IOException {
+    cluster.isStepLost =
+        (_, _) -> {
+          runWorkload(random.nextInt(3));
+          if (random.nextInt(100) == 0) {
+            throw new CancellationException();
+          }
+          return false;
+        };
+    try {
+      reportedNames.addAll(cluster.acceptRestores(directory, files).missingNames());
+    } catch (CancellationException _) {
+      runWorkload(random.nextInt(20));
+    }
+    cluster.isStepLost = (_, _) -> false;
   }
 
   private EngineCluster.Acceptance acceptInNewDirectory(List<String> files) throws IOException {

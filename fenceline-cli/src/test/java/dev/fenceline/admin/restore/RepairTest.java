@@ -149,6 +149,23 @@ class RepairTest extends RecoveryTestBase {
   }
 
   @Test
+  void repairsNothingWhileTheHomeMayGetACompensationBack() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, createLine(0), createLine(1));
+    int keptSequence = getSequence(1);
+    commitCompensation(run, 0, 1);
+    cluster.recordBlocks(1);
+    loseGroups(0);
+    resumeGroups(List.of());
+    restoreGroup(1, keptSequence);
+
+    assertThatIOException()
+        .isThrownBy(() -> repairParts(saveHistory(run)))
+        .withMessageContaining("group=1 was restored");
+
+    assertThat(readBalance(0)).isZero();
+  }
+
+  @Test
   void refusesToCompensateARepairDirectly() throws IOException {
     Planner.Run run = planner.commitEffects(1, false, createLine(0));
     loseGroups(0);
