@@ -4,6 +4,7 @@ import dev.fenceline.admin.GroupStatuses;
 import dev.fenceline.admin.membership.RestorePublisher;
 import dev.fenceline.admin.receipt.LinkedCertificates;
 import dev.fenceline.admin.receipt.OlderPins;
+import dev.fenceline.admin.upgrade.MemberVersions;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.delivery.DeliveryException;
@@ -129,6 +130,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
     Predicate<MembershipLog> isPending =
         log -> !log.getProtocolVersion().isAtLeast(ProtocolVersion.V4);
     if (isPending.test(verifier.getConfig().log())) {
+      MemberVersions.readVersions(directory).checkRunningMembers(ProtocolVersion.V4);
       adoptChanges(
           RestorePublisher.publishChange(
               directory,

@@ -125,4 +125,17 @@ public record MemberVersions(ClusterConfig config, Map<Principal, Integer> versi
       }
     }
   }
+
+  /**
+   * Throws {@link ConfigException} if a switch to {@code target} would exclude a running member.
+   */
+  public void checkRunningMembers(ProtocolVersion target) {
+    List<Principal> outdated =
+        listBlockingMembers(target).stream().filter(versions::containsKey).toList();
+    if (!outdated.isEmpty()) {
+      throw new ConfigException(
+          "this command needs protocol version %d, but %s run an earlier release. Stop or upgrade them, and run it again"
+              .formatted(target.getNumber(), outdated));
+    }
+  }
 }

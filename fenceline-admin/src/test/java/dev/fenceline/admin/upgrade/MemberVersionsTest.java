@@ -24,6 +24,13 @@ class MemberVersionsTest {
   }
 
   @Test
+  void refusesAnImplicitSwitchOnlyForARunningOldMember() {
+    combineReports(5, 0).checkRunningMembers(ProtocolVersion.V4);
+    assertThatThrownBy(() -> combineReports(5, 3).checkRunningMembers(ProtocolVersion.V4))
+        .hasMessageContaining("[coordinator-0] run an earlier release");
+  }
+
+  @Test
   void refusesASwitchThatLeavesNoQuorum() {
     combineReports(5, 0).checkQuorums(ProtocolVersion.V4);
     assertThatThrownBy(() -> combineReports(4, 0).checkQuorums(ProtocolVersion.V4))

@@ -47,6 +47,7 @@ class ReleasedDataIT extends ReleasedDataTestBase {
       await().atMost(CommitLoad.TIMEOUT).until(() -> countReservations(cluster) == 0);
       runOnCluster("check", "--history", root.resolve("history.jsonl")).getOutput();
 
+      finalizeUpgrade();
       Principal wiped = Principal.ofReplica(0, 4);
       cluster.killMember(wiped);
       DurableFiles.deleteRecursively(directory.getDataDirectory(wiped));
@@ -57,7 +58,7 @@ class ReleasedDataIT extends ReleasedDataTestBase {
             .isEqualTo(Compensation.Status.REVERSED);
       }
 
-      // Each replica replays blocks of both rules versions, and one downloads them.
+      // Each replica replays blocks of three rules versions, and one downloads them.
       cluster.kill(replicas);
       cluster.start(replicas);
       try (FencelineClient client = openClient()) {

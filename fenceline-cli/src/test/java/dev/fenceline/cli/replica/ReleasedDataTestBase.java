@@ -49,6 +49,14 @@ abstract class ReleasedDataTestBase {
     directory = ClusterDirectory.open(clusterRoot);
   }
 
+  void finalizeUpgrade() {
+    assertThat(runOnCluster("cluster", "finalize-upgrade", "--version=4").getOutput())
+        .contains("switch to protocol version 4");
+    try (FencelineClient client = openClient()) {
+      assertThat(client.getProtocolVersion()).isEqualTo(4);
+    }
+  }
+
   FencelineClient openClient() {
     return FencelineClient.open(
         directory.getRoot(),

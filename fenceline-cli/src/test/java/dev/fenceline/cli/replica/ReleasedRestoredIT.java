@@ -17,23 +17,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
-/** Opens what commit 834f8e4 stored. src/test/releases/write-state-4-data-set wrote it. */
-class ReleasedState4IT extends ReleasedDataTestBase {
+/**
+ * Opens what commit 834f8e4 and release 0.2.0 stored in src/test/releases/write-restored-data-set.
+ */
+class ReleasedRestoredIT extends ReleasedDataTestBase {
   private static final String ACCOUNT = "T01/remote/saved-account";
 
-  @BeforeEach
-  void unpackDataSet() throws IOException, InterruptedException {
-    unpackDataSet("state-4.tar.xz");
-  }
-
-  @Test
-  void continuesAClusterWithReservationsABacklogAndClaims() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"state-4.tar.xz", "0.2.0.tar.xz"})
+  void continuesAClusterWithReservationsABacklogAndClaims(String archiveName) throws Exception {
+    unpackDataSet(archiveName);
     assertHasRows(KeySpace.RESERVATION, KeySpace.BACKLOG_COMMIT, KeySpace.CLAIM);
     Path history = root.resolve("history.jsonl");
     try (LocalCluster cluster = new LocalCluster(directory)) {
@@ -41,7 +40,9 @@ class ReleasedState4IT extends ReleasedDataTestBase {
       await().atMost(CommitLoad.TIMEOUT).until(() -> countReservations(cluster) == 0);
       runOnCluster("check", "--history", history).getOutput();
 
-      // One replica starts from a stored backup, and one from nothing.
+      finalizeUpgrade();
+
+      // One replica starts from a backup that precedes the switch, and one from nothing.
       List<Principal> replaced = List.of(Principal.ofReplica(1, 4), Principal.ofReplica(0, 4));
       cluster.kill(replaced);
       for (Principal replica : replaced) {
