@@ -42,7 +42,8 @@ certificates carry it through later restores without further rules. If a certifi
 **Late histories are never repaired automatically.** The operator may have replaced a missing part by hand, and a second restore would repair both that replacement and the original.
 
 **Pruned history is judged by block watermarks.** The date watermarks of pruning cover only commits whose home is the pruning group. Each group now keeps the last block of every other group
-whose certificate it has used. If that block is in the backup, nothing that it has pruned can belong to the loss.
+whose certificate it has used. If that block is in the backup, nothing that it has pruned can belong to the loss. Raising a watermark took 28 to 197 ns for each foreign result
+(6 runs of a million receipts of 199 groups, in a loop on a busy machine).
 
 ## What failed
 
@@ -51,6 +52,14 @@ whose certificate it has used. If that block is in the backup, nothing that it h
 - A backup from the middle of an acceptance keeps blocks above the restore point. The next plan's heads did not cover them, so a third restore cut the record there and lost outcomes
   (3 of 601 random runs). A plan now drops nothing from a record that has followed it.
 - An exclusion took effect in a running group only after the restored ones had resumed. The command now waits for the log in every group.
+- A plan whose backup already had a repair listed the part without its effects, and a third restore inherited that entry. The last entry with effects now counts.
+- The code did not shrink as predicted. The acceptance had 4,670 lines, and has about 4,500 with `group repair`, the plan's storage and the exclusion. What went is the reasoning about earlier acceptances:
+  it is now `EarlierRecoveries` alone.
+
+## Measured
+
+One run on 2 groups of release 0.2.0, on a busy machine, with 6,733 parts in the record and 6,698 only in a history: `accept-restore` took 21 s, including the upgrade and all repairs.
+The plan had 5.6 MB. A repeated `group repair` took 6 s.
 
 ## Limits
 
@@ -63,7 +72,7 @@ whose certificate it has used. If that block is in the backup, nothing that it h
 | tests of `RepeatedRestoreTest` and its neighbors | why | covered by |
 | --- | --- | --- |
 | `requiresAReportWithADamagedLine`, `requiresTheReportOfTheLastRunOfAnAcceptance`, `requiresNoReportForAPartThatNoHolderSupplies`, `importsAPartOnceTheReportOfItsSuspendedHomeIsCopied`, `requiresTheReportOfAnEarlierRelease`, `reportsOnlyTheVotedCommitsAfterTheBackup`, `keepsAPartMissingWithoutTheRecordOrTheReport`, `appliesNoEffectOfALateCommitWithoutTheReportOfItsHome` | No report is read. | `requiresAnEarlierPlanThatEveryGroupHasLost`, `keepsAPartMissingAlthoughALaterHistorySuppliesIt` |
-| The 16 with an ignored or unreachable home, participant or shard in their names | No group is ignored, and a repeated command searches nothing. | `assertRefusedWithoutGroup` in the first three tests above, `reinstatesNoRecordedBlockThatAnEarlierPlanHasDropped` |
+| The 16 that resumed a group while another group or the shard was ignored | No group is ignored, and a repeated command searches nothing. | `assertRefusedWithoutGroup` in the first three tests above, `reinstatesNoRecordedBlockThatAnEarlierPlanHasDropped` |
 | `appliesNoEffectOfACommitThatItsHomeHasResumedWithout`, `appliesNoEffectByACertificateThatOnlyAnotherVoterWasGiven`, `importsTheNextCommitOfADecisionWithARecordedMark`, `importsEveryPartIfTheAcceptancesUseSeparateDirectories`, `keepsAnUnknownPartMissingInAParticipantThatResumedBeforeItsHome`, `remembersAMissingPartThatAnotherGroupsAcceptanceHasMarked` | Suspended groups no longer get separate acceptances. | `repairsEveryPartOfEveryGroupInEachRestore`, `repairsAnUnknownPartOnlyOnRequest` |
 | `repeatsAnAcceptanceDuringWhichAnotherGroupHasResumed`, `appliesNoPartOfACommitThatItsHomeHasResumedWithoutDuringTheSurvey`, `resumesNoHomeDuringTheImportOfAParticipant`, `endsOverlappingImportsInTheOrderOfTheLog` | The fencing token replaces the order of imports. | `stopsACommandThatAnotherHasOvertaken` |
 | `appliesNoEffectOfACommitThatAnotherHomeHasLost`, `…ThatItsHomeImportsLate`, `…ThatAnUnrecordedAcceptanceDidNotKnow`, `appliesNoEffectByAVoteThatAnEarlierAcceptanceHasVoided`, `appliesNoEffectByALostVoteAfterItsSuspendedHomeHasResumed`, `appliesNoPartOfAReleasedAttempt`, `appliesNoLateCommitWhoseHomeHasKeptItsVote`, `appliesNoReservedPartOfASupersededCommit`, `reportsEveryPartOfACommitThatTheFirstAcceptanceDidNotKnow` | A late commit is no longer imported without its parts. | `importsNothingOfACommitThatAnEarlierPlanLacked`, 24 cases |
