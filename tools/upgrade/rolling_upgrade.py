@@ -19,15 +19,17 @@ from pathlib import Path
 from typing import Any
 
 GROUP_COUNT = 2
-RESTART_ORDER = (0, 6, 5, 4, 3, 2, 1)
+GROUP_SIZE = 7
+# With 2 replicas down, every commit needs equal receipts from all others, whatever their build.
+RESTART_STEPS = ((0, 6), (5, 4), (3, 2), (1,))
 SHARD = "consumer-0"
 GATEWAY = "coordinator-0"
 TIMEOUT_SECONDS = 300
 FINALIZE = "cluster finalize-upgrade --version 4"
 
 
-def list_replicas(index: int) -> list[str]:
-    return [f"replica-{group}-{index}" for group in range(GROUP_COUNT)]
+def list_replicas(indexes: tuple[int, ...]) -> list[str]:
+    return [f"replica-{group}-{index}" for group in range(GROUP_COUNT) for index in indexes]
 
 
 def wait_until(condition: Callable[[], bool], description: str) -> None:
@@ -89,7 +91,7 @@ class Cluster:
         self.launchers.update(dict.fromkeys(members, launcher))
 
     def restart_members(self, launcher: str, members: list[str]) -> None:
-        preparation = "cluster prepare-restart " + " ".join(members)
+        preparation = "cluster prepare-restart --max-down 2 " + " ".join(members)
         wait_until(
             lambda: self.try_command(self.new, preparation).returncode == 0,
             f"{members} may restart",
@@ -144,13 +146,13 @@ class Cluster:
 
 
 def restart_replicas(cluster: Cluster, launcher: str, killed_group: int) -> None:
-    for index in RESTART_ORDER:
-        cluster.restart_members(launcher, list_replicas(index))
-        if index == 4:
-            # The builds have 4 and 3 replicas, so each quorum needs equal receipts from both.
+    for indexes in RESTART_STEPS:
+        cluster.restart_members(launcher, list_replicas(indexes))
+        if indexes == (5, 4):
+            # The builds have 4 and 3 replicas, so the leader change needs both.
             cluster.expect_failure(cluster.new, FINALIZE, "runs an earlier release")
             with cluster.kill_leader(killed_group) as leader:
-                other = f"replica-{killed_group}-{(int(leader[-1]) + 1) % len(RESTART_ORDER)}"
+                other = f"replica-{killed_group}-{(int(leader[-1]) + 1) % GROUP_SIZE}"
                 cluster.expect_failure(cluster.new, "cluster prepare-restart " + other, leader)
 
 
