@@ -56,7 +56,13 @@ final class AuthenticatorScenarioTest {
 
   @Test
   void commitsNoProofOfAnotherGroupWithAnInvalidSignature() {
-    scenario = new Scenario(withLyingLeaders(Behavior.INVALID_SIGNATURES));
+    // With invalid signatures of its own, group 1's leader could be deposed before it proposes one.
+    scenario =
+        new Scenario(
+            withLyingLeaders(Behavior.INVALID_SIGNATURES)
+                .withLiar(
+                    Principal.ofReplica(1, 0),
+                    FaultyBehavior.of(Behavior.ACCEPT_INVALID_SIGNATURES)));
     cluster = scenario.cluster;
     cluster.runFor(Duration.ofSeconds(1));
     Map<List<Long>, List<CertifiedResults>> proposed = recordProposedResults(1);
