@@ -1,6 +1,5 @@
 package dev.fenceline.client;
 
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.time.LocalDate;
@@ -24,7 +23,7 @@ public record DecisionId(
     String home, long date, String name, boolean isCompensation, boolean isDateImplicit) {
   public DecisionId {
     Names.checkZone(home);
-    Names.checkText("decision name", name, 1, Limits.MAX_NAME_BYTES);
+    Names.checkDecisionName(name);
   }
 
   public DecisionId(String home, long date, String name, boolean isCompensation) {

@@ -38,11 +38,17 @@ public final class FencelineException extends RuntimeException {
   }
 
   private final Code code;
+  private final String reasonCode;
 
   public FencelineException(Code code, String message) {
+    this(code, message, "");
+  }
+
+  public FencelineException(Code code, String message, String reasonCode) {
     // An overloaded client creates many of these, so a retryable one has no stack trace.
     super(code + ": " + message, null, true, !code.isRetryable);
     this.code = code;
+    this.reasonCode = reasonCode;
   }
 
   /** Returns the failure of a call whose {@code feature} needs the version {@code required}. */
@@ -52,6 +58,14 @@ public final class FencelineException extends RuntimeException {
 
   public Code getCode() {
     return code;
+  }
+
+  /**
+   * Returns the name of the code in reason.proto with which a group has refused the request, such
+   * as {@code UNKNOWN_TERMINAL}. It is empty for any other failure, and before protocol version 4.
+   */
+  public String getReasonCode() {
+    return reasonCode;
   }
 
   /** Returns whether the same call may succeed later. */

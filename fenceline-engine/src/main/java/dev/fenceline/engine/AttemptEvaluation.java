@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Vote;
@@ -64,7 +65,7 @@ final class AttemptEvaluation {
     }
     if (!attempt.attempt().getIsLast()) {
       state.claims.invalidateClaim(decisionId);
-      return createRelease(Results.createRelease(ReleaseReason.CANDIDATES_EXHAUSTED, ""));
+      return createRelease(Results.createRelease(ReleaseReason.CANDIDATES_EXHAUSTED));
     }
     finishOutcome(startOutcome(OutcomeKind.REJECTED));
     failures.forEach(
@@ -158,11 +159,11 @@ final class AttemptEvaluation {
       }
     }
     if (isBlocked) {
-      return Results.createRelease(ReleaseReason.CONTENDED, "");
+      return Results.createRelease(ReleaseReason.CONTENDED);
     }
     if (missingGroup >= 0) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, VoteTally.describeMissingVote(index, missingGroup));
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.CANDIDATE_LACKS_VOTE, index, missingGroup);
     }
     return null;
   }
@@ -245,13 +246,11 @@ final class AttemptEvaluation {
     Map<Integer, Vote> votes = new HashMap<>();
     for (Certificate certificate : certificates) {
       CertificateVerifier.CertifiedResult certified =
-          state.budget.verifyCertificate(state.authorizer, "a vote", certificate);
+          state.budget.verifyCertificate(state.authorizer, ReasonCode.FIELD_VOTE, certificate);
       int group = certified.receipt().getGroup();
       Vote vote = certified.result().getVote();
       if (!vote.getAttemptId().equals(attempt.id()) || votes.put(group, vote) != null) {
-        throw new RefusalException(
-            ErrorCode.INVALID_ARGUMENT,
-            "the certificate of group=" + group + " is repeated, or is no vote on this attempt");
+        throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.VOTE_UNEXPECTED, group);
       }
       state.clock.observeTimestamp(vote.getProposedTimestamp());
     }

@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Verdict;
@@ -32,7 +33,7 @@ final class AttemptResolution {
   private static final long REPORT_LIFETIME_MS = 10_000;
 
   private static final Release OUT_OF_RETENTION =
-      Results.createRelease(ReleaseReason.OUT_OF_RETENTION, "");
+      Results.createRelease(ReleaseReason.OUT_OF_RETENTION);
 
   private final GroupState state;
   private final Principal sender;
@@ -94,7 +95,7 @@ final class AttemptResolution {
     release = findEarlyRelease();
     if (release == null) {
       throw new RefusalException(
-          ErrorCode.UNAVAILABLE, "group=" + state.group + " may still vote on the attempt");
+          ErrorCode.UNAVAILABLE, ReasonCode.VOTE_STILL_POSSIBLE, state.group);
     }
     state.decisions.recordDecline(attempt);
     return release;
@@ -116,7 +117,7 @@ final class AttemptResolution {
       return Results.EXPIRED;
     }
     return Long.compareUnsigned(fence.getEpoch(), state.epoch) < 0
-        ? Results.createStaleEpochRelease(fence, state.epoch)
+        ? Results.createStaleEpochRelease(state, fence)
         : null;
   }
 
@@ -126,7 +127,7 @@ final class AttemptResolution {
     return switch (sender.role()) {
       case COORDINATOR -> {
         state.retention.checkReleaseDate(decision.getDate());
-        yield release == null ? Results.createRelease(ReleaseReason.CANCELLED, "") : release;
+        yield release == null ? Results.createRelease(ReleaseReason.CANCELLED) : release;
       }
       case REPLICA -> release != null && addReport() >= Quorums.WEAK_QUORUM ? release : null;
       case CONSUMER, OPERATOR -> null;
@@ -162,7 +163,9 @@ final class AttemptResolution {
       if (state.recentRecords.getRecordCount(owner) >= MAX_REPORTS_PER_REPLICA) {
         throw new RefusalException(
             ErrorCode.RESOURCE_EXHAUSTED,
-            sender + " has " + MAX_REPORTS_PER_REPLICA + " unexpired reports of reservations");
+            ReasonCode.TOO_MANY_REPORTS,
+            sender,
+            MAX_REPORTS_PER_REPLICA);
       }
       state.recentRecords.addRecord(
           createReportKey(sender.index()),

@@ -1,7 +1,9 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -17,6 +19,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.IncludedResult;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import java.util.BitSet;
@@ -95,9 +98,7 @@ final class Authorizer {
   /** Throws if an attempt of this batch could be ordered before its sender's last commit. */
   void checkTimestampProof() throws RefusalException {
     if (isTimestampProofUnknown) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "timestamp_proof is invalid under the applied membership changes");
+      throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.TIMESTAMP_PROOF_UNKNOWN);
     }
   }
 
@@ -119,21 +120,19 @@ final class Authorizer {
     try {
       return verifier.verifyProof(proof);
     } catch (InvalidCertificateException exception) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, "the proof is invalid: " + exception.getMessage());
+      throw createProofRefusal(ReasonCode.FIELD_PROOF, exception);
     }
   }
 
   /** Verifies a certificate that a request carries in {@code field}. */
-  CertificateVerifier.CertifiedResult verifyCertificate(String field, Certificate certificate)
+  CertificateVerifier.CertifiedResult verifyCertificate(ReasonCode field, Certificate certificate)
       throws RefusalException {
     try {
       CertificateVerifier.CertifiedResult certified = verifier.verifyCertificate(certificate);
       admitReceipt(certified.receipt());
       return certified;
     } catch (InvalidCertificateException exception) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, field + " is invalid: " + exception.getMessage());
+      throw createProofRefusal(field, exception);
     }
   }
 
@@ -144,8 +143,7 @@ final class Authorizer {
       admitReceipt(receipt);
       return verifier.verifyResult(proof, receipt, included);
     } catch (InvalidCertificateException exception) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, "a result is invalid: " + exception.getMessage());
+      throw createProofRefusal(ReasonCode.FIELD_RESULT, exception);
     }
   }
 
@@ -154,12 +152,10 @@ final class Authorizer {
    */
   private void admitReceipt(Receipt receipt) throws InvalidCertificateException {
     if (config.log().isExcluded(receipt.getGroup())) {
-      throw new InvalidCertificateException(
-          "a recovery has excluded group=" + receipt.getGroup() + " because of a fork");
+      throw new InvalidCertificateException(ReasonCode.GROUP_EXCLUDED, receipt.getGroup());
     }
     if (restores.isVoid(receipt)) {
-      throw new InvalidCertificateException(
-          "a restore of group=" + receipt.getGroup() + " has discarded its block");
+      throw new InvalidCertificateException(ReasonCode.BLOCK_DISCARDED, receipt.getGroup());
     }
     restores.observeReceipt(receipt);
   }
@@ -173,9 +169,8 @@ final class Authorizer {
     Names.checkResource(name);
     int resourceGroup = config.getGroup(name);
     if (resourceGroup != group) {
-      throw new IllegalArgumentException(
-          "resource %s is in group=%s, not in group=%s"
-              .formatted(Names.quote(name), resourceGroup, group));
+      throw new InvalidInputException(
+          ReasonCode.RESOURCE_IN_OTHER_GROUP, name, resourceGroup, group);
     }
     return Objects.requireNonNull(terminalIndexes.get(Names.getTerminal(name)));
   }
@@ -192,8 +187,7 @@ final class Authorizer {
   void checkHomeGroup(int homeGroup) throws RefusalException {
     if (homeGroup != group) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the decision's home is group=%s, not group=%s".formatted(homeGroup, group));
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.HOME_IN_OTHER_GROUP, homeGroup, group);
     }
   }
 
@@ -217,7 +211,9 @@ final class Authorizer {
     if (!sender.equals(Principal.ofCoordinator(attempt.getCoordinator()))) {
       throw new RefusalException(
           ErrorCode.PERMISSION_DENIED,
-          "%s sent an attempt of coordinator=%s".formatted(sender, attempt.getCoordinator()));
+          ReasonCode.ATTEMPT_OF_OTHER_COORDINATOR,
+          sender,
+          attempt.getCoordinator());
     }
     if (!config.isGranted(sender, attempt.getHomeTerminal())) {
       throw createGrantRefusal(sender, attempt.attempt().getDecision().getHome());
@@ -232,7 +228,9 @@ final class Authorizer {
       if (!granted.get(fence.getGroup())) {
         throw new RefusalException(
             ErrorCode.PERMISSION_DENIED,
-            coordinator + " has no grant in group=" + fence.getGroup());
+            ReasonCode.NO_GRANT_IN_GROUP,
+            coordinator.index(),
+            fence.getGroup());
       }
     }
   }
@@ -251,7 +249,7 @@ final class Authorizer {
       checkRole(
           sender.group() != group && attempt.findFence(sender.group()) != null,
           sender,
-          "resolve an attempt in which its group is no participant");
+          ReasonCode.ACTION_RESOLVE);
     } else {
       checkReader(sender, attempt.attempt().getDecision().getHome());
     }
@@ -271,10 +269,14 @@ final class Authorizer {
         && member.consumedGroups().contains(group);
   }
 
-  static void checkRole(boolean isAllowed, Principal sender, String action)
+  static void checkRole(boolean isAllowed, Principal sender, ReasonCode action, Object... values)
       throws RefusalException {
     if (!isAllowed) {
-      throw new RefusalException(ErrorCode.PERMISSION_DENIED, sender + " may not " + action);
+      throw new RefusalException(
+          ErrorCode.PERMISSION_DENIED,
+          ReasonCode.ACTION_FORBIDDEN,
+          sender,
+          Reason.create(action, values));
     }
   }
 
@@ -292,10 +294,17 @@ final class Authorizer {
     }
   }
 
+  private static RefusalException createProofRefusal(
+      ReasonCode field, InvalidCertificateException cause) {
+    return new RefusalException(
+        ErrorCode.INVALID_ARGUMENT, ReasonCode.PROOF_INVALID, field, cause.getReason());
+  }
+
   private static RefusalException createGrantRefusal(Principal sender, String zoneOrResource) {
     return new RefusalException(
         ErrorCode.PERMISSION_DENIED,
-        "%s has no grant for terminal %s"
-            .formatted(sender, Names.quote(Names.getTerminal(zoneOrResource))));
+        ReasonCode.NO_GRANT_FOR_TERMINAL,
+        sender,
+        Names.getTerminal(zoneOrResource));
   }
 }

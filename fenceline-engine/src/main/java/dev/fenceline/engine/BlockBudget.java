@@ -2,12 +2,14 @@ package dev.fenceline.engine;
 
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.certificate.CertificateVerifier.CertifiedResult;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import java.util.HashSet;
@@ -70,7 +72,7 @@ final class BlockBudget {
   }
 
   Release createRelease(Principal sender) {
-    return Results.createRelease(ReleaseReason.QUOTA_EXCEEDED, describeUsage(sender));
+    return Results.createRelease(rules, ReleaseReason.QUOTA_EXCEEDED, describeUsage(sender));
   }
 
   void startRequest() {
@@ -83,8 +85,8 @@ final class BlockBudget {
   }
 
   /** A valid proof counts once in a block, since the verifier remembers it. */
-  CertifiedResult verifyCertificate(Authorizer authorizer, String field, Certificate certificate)
-      throws RefusalException {
+  CertifiedResult verifyCertificate(
+      Authorizer authorizer, ReasonCode field, Certificate certificate) throws RefusalException {
     boolean chargesEveryProof = rules.chargesEveryProof();
     if (chargedProofs.add(certificate.getProof())) {
       requestCost += chargesEveryProof ? PROOF_COST : VERSION_2_PROOF_COST;
@@ -104,8 +106,8 @@ final class BlockBudget {
     costs.addUsage(sender, requestCost + cache.getChangedByteCount() - startChangedByteCount);
   }
 
-  private String describeUsage(Principal sender) {
-    return "%s has used its share of the block's budget (%s, and all senders %s of %s); retry in a later block"
-        .formatted(sender, costs.getUsage(sender), costs.getTotalUsage(), LIMIT);
+  private Reason describeUsage(Principal sender) {
+    return Reason.create(
+        ReasonCode.BLOCK_BUDGET_USED, sender, costs.getUsage(sender), costs.getTotalUsage(), LIMIT);
   }
 }

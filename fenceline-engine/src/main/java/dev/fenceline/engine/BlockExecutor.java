@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OrderedRead;
 import dev.fenceline.protocol.wire.ReadResult;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResumePruningRequest;
@@ -63,9 +64,7 @@ final class BlockExecutor {
 
     void checkVersion() throws RefusalException {
       if (isPremature) {
-        throw new RefusalException(
-            ErrorCode.UPGRADE_PENDING,
-            "the group has yet to order the protocol version of the batch");
+        throw new RefusalException(ErrorCode.UPGRADE_PENDING, ReasonCode.VERSION_NOT_ORDERED);
       }
     }
   }
@@ -257,7 +256,9 @@ final class BlockExecutor {
       return executeRequest(request);
     } catch (RefusalException exception) {
       return Results.encodeRefusal(
-          request.batch.digest(), request.requestIndex, exception.getRefusal());
+          request.batch.digest(),
+          request.requestIndex,
+          exception.toRefusal(state.rules.hasReasonCodes()));
     } finally {
       if (request.parsed.getKind() != Request.KindCase.FINALIZE
           && request.parsed.getKind() != Request.KindCase.CERTIFIED_RESULTS) {
@@ -316,7 +317,7 @@ final class BlockExecutor {
       case MIGRATE_DECISIONS -> migrateDecisions(sender);
       case RESUME_PRUNING -> resumePruning(sender, request.getResumePruning());
       default ->
-          throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known kind");
+          throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.UNKNOWN_REQUEST_KIND);
     }
   }
 
@@ -335,13 +336,17 @@ final class BlockExecutor {
         if (resultBytes >= MAX_READ_RESULT_BYTES && !state.rules.hasBlockBudget()) {
           throw new RefusalException(
               ErrorCode.RESOURCE_EXHAUSTED,
-              "the block's ordered reads exceed " + MAX_READ_RESULT_BYTES + " bytes");
+              ReasonCode.ORDERED_READS_TOO_LARGE,
+              MAX_READ_RESULT_BYTES);
         }
         OrderedRead read = deferred.parsed.request().getRead();
         result = answerRead(batch.sender(), read);
       } catch (RefusalException exception) {
         result =
-            Results.encodeRefusal(batch.digest(), deferred.requestIndex, exception.getRefusal());
+            Results.encodeRefusal(
+                batch.digest(),
+                deferred.requestIndex,
+                exception.toRefusal(state.rules.hasReasonCodes()));
       }
       state.budget.addCost((long) result.size() * BlockBudget.ANSWER_BYTE_COST);
       state.budget.finishRequest(batch.sender());
@@ -372,24 +377,23 @@ final class BlockExecutor {
 
   private void recordAcknowledgement(Principal sender, ConsumerAcknowledgement request)
       throws RefusalException {
-    Authorizer.checkRole(state.authorizer.isConsumer(sender), sender, "acknowledge blocks");
+    Authorizer.checkRole(
+        state.authorizer.isConsumer(sender), sender, ReasonCode.ACTION_ACKNOWLEDGE);
     long sequence = request.getSequence();
     if (state.restores.isLost(request.getEpoch(), sequence)) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "a restore has discarded the block with sequence=" + sequence);
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.SEQUENCE_DISCARDED, sequence);
     }
     if (Long.compareUnsigned(sequence, state.sequence) >= 0) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "sequence=" + Long.toUnsignedString(sequence) + " is not below " + state.sequence);
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.SEQUENCE_TOO_HIGH, sequence, state.sequence);
     }
     state.retention.recordAcknowledgement(sender.index(), sequence);
   }
 
   private void recordTimeReport(Principal sender, AdvanceClockRequest request)
       throws RefusalException {
-    Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "advance the clock");
+    Authorizer.checkRole(sender.isReplicaOf(state.group), sender, ReasonCode.ACTION_ADVANCE_CLOCK);
     if (state.rules.followsMeasuredTime()) {
       state.retention.recordTimeReport(
           sender.index(), request.getReportedTimeMs(), request.getUnmeasuredDurationMs());
@@ -397,7 +401,8 @@ final class BlockExecutor {
   }
 
   private void migrateDecisions(Principal sender) throws RefusalException {
-    Authorizer.checkRole(sender.isReplicaOf(state.group), sender, "migrate decisions");
+    Authorizer.checkRole(
+        sender.isReplicaOf(state.group), sender, ReasonCode.ACTION_MIGRATE_DECISIONS);
     state.budget.checkRoom(sender);
     if (state.rules.retainsCommitsByLeaseEnd()) {
       state.budget.addCost(state.decisions.migration.executeStep(state.commitOrder));
@@ -406,11 +411,11 @@ final class BlockExecutor {
 
   private void recordWatermark(Certificate certificate) throws RefusalException {
     CertificateVerifier.CertifiedResult certified =
-        state.authorizer.verifyCertificate("watermark", certificate);
+        state.authorizer.verifyCertificate(ReasonCode.FIELD_WATERMARK, certificate);
     Watermark watermark = certified.result().getWatermark();
     if (!certified.result().hasWatermark() || watermark.getHomeGroup() != state.group) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, "the certificate is no watermark for group=" + state.group);
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.CERTIFICATE_WITHOUT_WATERMARK, state.group);
     }
     state.retention.recordWatermark(
         certified.receipt().getGroup(), watermark.getSettledBeforeDate());
@@ -418,7 +423,8 @@ final class BlockExecutor {
 
   private void resumePruning(Principal sender, ResumePruningRequest request)
       throws RefusalException {
-    Authorizer.checkRole(sender.equals(Principal.OPERATOR), sender, "resume pruning");
+    Authorizer.checkRole(
+        sender.equals(Principal.OPERATOR), sender, ReasonCode.ACTION_RESUME_PRUNING);
     state.retention.resumePruning(request.getPausedAtSequence());
   }
 }

@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ClaimRow;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
@@ -116,7 +117,7 @@ final class Claims {
         || authorizer.hasExpiredKeys(proof)) {
       return false;
     }
-    Result result = authorizer.verifyCertificate("age_proof", proof).result();
+    Result result = authorizer.verifyCertificate(ReasonCode.FIELD_AGE_PROOF, proof).result();
     return result.getVote().getIsBlockedInDoubt()
         || result.getVerdict().getRelease().getIsBlockedInDoubt();
   }
@@ -300,8 +301,8 @@ final class Claims {
       throws RefusalException {
     Result result =
         rules.chargesEveryProof()
-            ? budget.verifyCertificate(authorizer, "age_proof", proof).result()
-            : authorizer.verifyCertificate("age_proof", proof).result();
+            ? budget.verifyCertificate(authorizer, ReasonCode.FIELD_AGE_PROOF, proof).result()
+            : authorizer.verifyCertificate(ReasonCode.FIELD_AGE_PROOF, proof).result();
     Vote vote = result.getVote();
     if (vote.getDecision().equals(decision)
         && vote.getCandidatesList().stream()
@@ -313,8 +314,7 @@ final class Claims {
         && verdict.getRelease().getReason() == ReleaseReason.CONTENDED) {
       return verdict.getRelease().getTimestamp();
     }
-    throw new RefusalException(
-        ErrorCode.INVALID_ARGUMENT, "age_proof does not show that this decision was blocked");
+    throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.AGE_PROOF_UNRELATED);
   }
 
   private void insertClaim(Claim claim) {

@@ -1,8 +1,8 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.RestoreProgress;
 import java.util.List;
 import java.util.Set;
@@ -48,13 +49,10 @@ final class CommitImport {
     for (ResolvedEffect write : writes) {
       if (applied.getVersions(write.index) != write.resource.version + 1) {
         throw createRefusal(
-            "resource "
-                + Names.quote(write.resource.getName())
-                + " has version="
-                + write.resource.version
-                + ", which the result's version="
-                + applied.getVersions(write.index)
-                + " does not follow");
+            ReasonCode.IMPORT_VERSION_GAP,
+            write.resource.getName(),
+            write.resource.version,
+            applied.getVersions(write.index));
       }
     }
     if (state.rules.tracksOvertakenParts()) {
@@ -67,7 +65,7 @@ final class CommitImport {
     ResolvedPart remainder = resolveEffects(commit, writes);
     Feasibility.Failure failure = writes.isEmpty() ? null : Feasibility.findFailure(remainder);
     if (failure != null) {
-      throw createRefusal("the result is infeasible: " + failure.reason());
+      throw createRefusal(ReasonCode.IMPORT_INFEASIBLE, failure.reason().getNumber());
     }
     commit.origins = applied.getOriginsList();
     commit.hasLeaseOrigins =
@@ -117,7 +115,7 @@ final class CommitImport {
       throws RefusalException {
     if (applied.getVersionsCount() != commit.part.effects.size()
         || applied.getOriginsCount() == 0) {
-      throw createRefusal("the result needs an origin, and one version for each effect");
+      throw createRefusal(ReasonCode.IMPORT_INCOMPLETE);
     }
     return listWrites(commit, index -> applied.getVersions(index) != 0);
   }
@@ -139,11 +137,12 @@ final class CommitImport {
             Principal.OPERATOR,
             Query.newBuilder().setAppliedEffects(applied.getDecision()).build());
     if (answer.hasRefusal() && answer.getRefusal().getCode() != ErrorCode.EFFECTS_LOST) {
-      throw createRefusal(answer.getRefusal().getMessage());
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT, Reason.fromRefusal(answer.getRefusal()));
     }
     List<Applied> earlier = answer.getAppliedEffects().getAppliedList();
     if (!earlier.isEmpty() && !earlier.getFirst().getPart().equals(applied.getPart())) {
-      throw createRefusal("the decision has applied another part");
+      throw createRefusal(ReasonCode.IMPORT_PART_MISMATCH);
     }
     List<ResolvedEffect> writes =
         listWrites(
@@ -152,7 +151,7 @@ final class CommitImport {
       return false;
     }
     if (commit.timestamp < minimumTimestamp) {
-      throw createRefusal("a commit with a later timestamp is already imported");
+      throw createRefusal(ReasonCode.IMPORT_TIMESTAMP_OUT_OF_ORDER);
     }
     if (state.rules.checksImportedCommits()) {
       checkExpectedVersions(commit, writes);
@@ -165,7 +164,7 @@ final class CommitImport {
               .assessPart(remainder, commit.decisionId, NO_COORDINATOR, OLDEST_AGE)
               .getStatus();
       if (status != CandidateStatus.RESERVED) {
-        throw createRefusal("its effects are " + status + " in the restored state");
+        throw createRefusal(ReasonCode.IMPORT_NOT_ADMITTED, status.getNumber());
       }
     }
     commit.hasLeaseOrigins = true;
@@ -195,11 +194,7 @@ final class CommitImport {
           && (Long.compareUnsigned(version, effect.first) < 0
               || writes.stream().anyMatch(write -> write.resource.equals(effect.resource)))) {
         throw createRefusal(
-            "it expects version=%s of resource %s, which has version=%s in the restored state"
-                .formatted(
-                    Long.toUnsignedString(effect.first),
-                    Names.quote(effect.resource.getName()),
-                    version));
+            ReasonCode.IMPORT_VERSION_MISMATCH, effect.first, effect.resource.getName(), version);
       }
     }
   }
@@ -239,8 +234,7 @@ final class CommitImport {
       if (contention == null
           || contention.queue.isEmpty()
           || contention.queue.getLowestTimestamp() != applied.getCommitTimestamp()) {
-        throw createRefusal(
-            "the commit is not the next on resource " + Names.quote(resource.getName()));
+        throw createRefusal(ReasonCode.IMPORT_NOT_NEXT, resource.getName());
       }
     }
     state.commitOrder.reinstateFirstQueued(resources, applied.getOriginsList());
@@ -278,7 +272,7 @@ final class CommitImport {
       throws RefusalException {
     if (writes.isEmpty()) {
       if (commit.part.effects.stream().anyMatch(ResolvedEffect::isWrite)) {
-        throw createRefusal("the result gives no write of its part a version");
+        throw createRefusal(ReasonCode.IMPORT_WITHOUT_VERSIONS);
       }
       return commit.part;
     }
@@ -301,7 +295,7 @@ final class CommitImport {
     return writes.stream().filter(write -> resources.contains(write.resource)).toList();
   }
 
-  private static RefusalException createRefusal(String message) {
-    return new RefusalException(ErrorCode.INVALID_ARGUMENT, message);
+  private static RefusalException createRefusal(ReasonCode code, Object... values) {
+    return new RefusalException(ErrorCode.INVALID_ARGUMENT, code, values);
   }
 }

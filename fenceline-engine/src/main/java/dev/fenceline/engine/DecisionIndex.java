@@ -212,8 +212,7 @@ final class DecisionIndex {
       appendFields(decisionId, UNDECIDED_ROW);
     }
     rows.putRow(
-        createReleaseKey(attempt),
-        Results.createRelease(ReleaseReason.CANCELLED, "").toByteArray());
+        createReleaseKey(attempt), Results.createRelease(ReleaseReason.CANCELLED).toByteArray());
   }
 
   boolean isDeclined(ParsedAttempt attempt, RowKey decisionId) {

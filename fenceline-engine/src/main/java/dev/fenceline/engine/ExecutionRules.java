@@ -84,6 +84,11 @@ public final class ExecutionRules {
     };
   }
 
+  /** Results and answers have reason codes instead of text. */
+  boolean hasReasonCodes() {
+    return version.isAtLeast(V4);
+  }
+
   // Attempts, claims and quotas
 
   boolean reportsDependenceOnReservations() {

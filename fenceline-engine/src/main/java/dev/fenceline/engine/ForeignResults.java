@@ -8,6 +8,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.IncludedResult;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
@@ -102,7 +103,8 @@ final class ForeignResults {
       Result result =
           state
               .budget
-              .verifyCertificate(state.authorizer, "timestamp_proof", proof.getVerdict())
+              .verifyCertificate(
+                  state.authorizer, ReasonCode.FIELD_TIMESTAMP_PROOF, proof.getVerdict())
               .result();
       state.clock.observeTimestamp(IssuedTimestamps.getIssuedTimestamp(result));
       state.clock.observeTimestamp(result.getVerdict().getRelease().getTimestamp());

@@ -23,6 +23,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.SignedChange;
@@ -289,7 +290,9 @@ final class GroupState {
     if (fence.getExpiryMs() > getMaximumExpiryMs()) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT,
-          "expiry_ms=" + fence.getExpiryMs() + " exceeds the maximum " + getMaximumExpiryMs());
+          ReasonCode.EXPIRY_TOO_LATE,
+          fence.getExpiryMs(),
+          getMaximumExpiryMs());
     }
   }
 

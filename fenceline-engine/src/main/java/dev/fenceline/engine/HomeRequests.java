@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
@@ -59,9 +60,9 @@ final class HomeRequests {
 
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
-      verdict = EncodedVerdict.fromRelease(Results.createStaleEpochRelease(fence, state.epoch));
+      verdict = EncodedVerdict.fromRelease(Results.createStaleEpochRelease(state, fence));
     } else if (bound != null) {
-      verdict = EncodedVerdict.fromRelease(Results.RIVAL_ATTEMPT);
+      verdict = EncodedVerdict.fromRelease(Results.createRivalRelease(state.rules));
     } else if (!state.budget.hasRoom(sender)) {
       verdict = EncodedVerdict.fromRelease(state.budget.createRelease(sender));
     } else {
@@ -120,7 +121,7 @@ final class HomeRequests {
     DecisionOutcome outcome = row.getOutcome();
     if (!DecisionIndex.isDecided(row)) {
       if (state.reservations.findBoundAttempt(decision) != null) {
-        return Results.encodeVerdict(verdict.setRelease(Results.RIVAL_ATTEMPT));
+        return Results.encodeVerdict(verdict.setRelease(Results.createRivalRelease(state.rules)));
       }
       Release redirection =
           request.getIsDateImplicit()
@@ -203,19 +204,17 @@ final class HomeRequests {
       DecisionKey original =
           attempt.attempt().getDecision().toBuilder().setIsCompensation(false).build();
       if (state.rules.followsRecoveryPlans() && RepairIds.isRepair(original)) {
-        throw new RefusalException(ErrorCode.INVALID_ARGUMENT, RepairIds.COMPENSATION_REFUSAL);
+        throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.COMPENSATION_OF_REPAIR);
       }
       DecisionRow row = state.decisions.getRow(DecisionIndex.createDecisionId(original));
       if (row.getOutcome().getKind() != OutcomeKind.COMMITTED) {
-        throw new RefusalException(
-            ErrorCode.INVALID_ARGUMENT, "the decision to compensate has not committed");
+        throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.ORIGINAL_NOT_COMMITTED);
       }
       if (attempt.getRetentionDate() > state.decisions.findRetentionDate(decisionId)) {
         throw new RefusalException(
             ErrorCode.INVALID_ARGUMENT,
-            "retention_date="
-                + attempt.getRetentionDate()
-                + " exceeds that of the decision to compensate");
+            ReasonCode.RETENTION_DATE_AFTER_ORIGINAL,
+            attempt.getRetentionDate());
       }
     }
   }

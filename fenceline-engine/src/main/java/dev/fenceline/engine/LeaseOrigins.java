@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailureReason;
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -37,8 +38,9 @@ final class LeaseOrigins {
     if (origins.size() != effects.size()) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT,
-          "the compensation names %s lease origins for %s lease effects"
-              .formatted(origins.size(), effects.size()));
+          ReasonCode.LEASE_ORIGIN_COUNT_MISMATCH,
+          origins.size(),
+          effects.size());
     }
     for (int index = 0; index < effects.size(); index++) {
       ResolvedEffect effect = effects.get(index);

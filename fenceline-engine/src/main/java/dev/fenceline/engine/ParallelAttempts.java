@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.protocol.wire.WinnerPart;
@@ -134,7 +135,8 @@ final class ParallelAttempts {
     if (verdict == null) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT,
-          "the request lacks the votes of groups=" + bound.tally().listMissingGroups());
+          ReasonCode.REQUEST_LACKS_VOTES,
+          bound.tally().listMissingGroups());
     }
     return Results.encodeVerdict(verdict.toBuilder());
   }
@@ -201,7 +203,7 @@ final class ParallelAttempts {
   }
 
   private @Nullable Verdict settleIfDetermined(ReservedAttempt reserved) {
-    Verdict verdict = reserved.tally().deriveVerdict();
+    Verdict verdict = reserved.tally().deriveVerdict(state.rules.hasReasonCodes());
     if (verdict == null) {
       state.reservations.markChanged(reserved);
     } else if (isHome(reserved)) {

@@ -3,7 +3,6 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.RetentionPolicy;
@@ -22,6 +21,7 @@ import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,9 +75,8 @@ final class PartRepairs {
       Repair repair = findRepair(state, original);
       RestoreRequests.checkArgument(
           repair != null && repair.outcome() == OutcomeKind.COMMITTED,
-          "a restore has lost the effects to reverse in group="
-              + state.group
-              + "; request the compensation again");
+          ReasonCode.ORIGINAL_EFFECTS_LOST,
+          state.group);
     }
   }
 
@@ -103,7 +102,7 @@ final class PartRepairs {
               .getRepair()
               .getName()
               .equals(RepairIds.createRepairName(missing.getDecision(), state.group)),
-          "the repair's name does not derive from the decision");
+          ReasonCode.REPAIR_NAME_MISMATCH);
     }
     RestoreRequests.checkTimestamp(missing.getOutcome().getCommitTimestamp());
     state.clock.observeTimestamp(missing.getOutcome().getCommitTimestamp());
@@ -132,13 +131,13 @@ final class PartRepairs {
     if (repair.outcome() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
       RestoreRequests.checkArgument(
           state.retention.acceptsDate(repair.decision().getDate(), repair.decision().getDate()),
-          "its date has left the retention");
+          ReasonCode.REPAIR_OUT_OF_RETENTION);
       ByteString branchId = getRow(state, missing.getDecision()).getMissingBranchId();
       Candidate branch = missing.getOutcome().getBranch();
       RestoreRequests.checkArgument(
           branch.getPartsList().contains(Restores.describePart(state.group, missing.getPart()))
               && Digests.computeBranchId(missing.getDecision(), branch).equals(branchId),
-          "the part is not from the branch that has committed");
+          ReasonCode.REPAIR_BRANCH_MISMATCH);
       commitPart(repair.decision(), branchId, resolveWithoutCommands(missing.getPart()));
     }
     return createVerdict(repair.decision());
@@ -151,7 +150,7 @@ final class PartRepairs {
           PartCodec.decodePart(part.toByteArray()).stream()
               .filter(effect -> !(effect instanceof Effect.ExternalCommand))
               .toList();
-      RestoreRequests.checkArgument(!effects.isEmpty(), "the part has only commands");
+      RestoreRequests.checkArgument(!effects.isEmpty(), ReasonCode.REPAIR_HAS_ONLY_COMMANDS);
       return state.resources.resolveTrustedPart(
           PartCodec.encodeSubset(effects, Limits.MAX_EFFECTS_PER_BRANCH));
     } catch (IllegalArgumentException exception) {
@@ -166,14 +165,13 @@ final class PartRepairs {
         state.admission.assessPart(
             part, repairId, CommitImport.NO_COORDINATOR, CommitImport.OLDEST_AGE);
     RestoreRequests.checkArgument(
-        vote.getStatus() != CandidateStatus.BLOCKED, "a reservation without a verdict blocks it");
+        vote.getStatus() != CandidateStatus.BLOCKED, ReasonCode.REPAIR_BLOCKED);
     if (vote.getStatus() != CandidateStatus.RESERVED) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT,
-          vote.getFailure().getReason()
-              + " on resource "
-              + Names.quote(
-                  part.effects.get(vote.getFailure().getEffectIndex()).resource.getName()));
+          ReasonCode.REPAIR_INFEASIBLE,
+          vote.getFailure().getReason().getNumber(),
+          part.effects.get(vote.getFailure().getEffectIndex()).resource.getName());
     }
     Candidate branch =
         Candidate.newBuilder()
@@ -233,12 +231,10 @@ final class PartRepairs {
     Repair repair = findRepair(state, original);
     if (repair == null) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "the decision has no missing part with a repair in group=" + state.group);
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.REPAIR_UNKNOWN, state.group);
     }
     if (state.reservations.findBoundAttempt(repair.decision()) != null) {
-      throw new RefusalException(
-          ErrorCode.UNAVAILABLE, "a planner's attempt with the repair's name has no verdict yet");
+      throw new RefusalException(ErrorCode.UNAVAILABLE, ReasonCode.REPAIR_NAME_IN_USE);
     }
     return repair;
   }

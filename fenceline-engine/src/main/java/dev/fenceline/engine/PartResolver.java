@@ -3,8 +3,10 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.calendar.LeaseSearch;
 import dev.fenceline.engine.calendar.OccupancyCache;
+import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.Arrays;
 import java.util.List;
 
@@ -112,8 +114,8 @@ final class PartResolver {
 
   private ResolvedPart decodePart(byte[] bytes, boolean isTransient) {
     if (bytes.length == 0 || bytes.length > Limits.MAX_PART_BYTES) {
-      throw new IllegalArgumentException(
-          "the part has %s bytes; expected 1 to %s".formatted(bytes.length, Limits.MAX_PART_BYTES));
+      throw new InvalidInputException(
+          ReasonCode.PART_SIZE_OUT_OF_RANGE, bytes.length, Limits.MAX_PART_BYTES);
     }
     int firstIndex = effectCount;
     // A transient part is launched for a future block, which has the current rules.

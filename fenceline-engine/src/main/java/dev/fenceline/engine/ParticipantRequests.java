@@ -3,11 +3,13 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.ReserveRequest;
 import dev.fenceline.protocol.wire.Result;
@@ -55,12 +57,12 @@ final class ParticipantRequests {
         >= MAX_REMEMBERED_VOTES_PER_COORDINATOR) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
-          sender + " has " + MAX_REMEMBERED_VOTES_PER_COORDINATOR + " unexpired attempts");
+          ReasonCode.TOO_MANY_ATTEMPTS,
+          sender,
+          MAX_REMEMBERED_VOTES_PER_COORDINATOR);
     }
     if (state.lacksRecordMemory(sender.index())) {
-      throw new RefusalException(
-          ErrorCode.RESOURCE_EXHAUSTED,
-          sender + " has used its share of the memory for votes on unexpired attempts");
+      throw new RefusalException(ErrorCode.RESOURCE_EXHAUSTED, ReasonCode.VOTE_MEMORY_USED, sender);
     }
     vote = decideVote(sender, request, attempt, decisionId, fence, parts);
     state.recentRecords.addRecord(
@@ -85,7 +87,7 @@ final class ParticipantRequests {
     GroupFence fence = attempt.findFence(state.group);
     if (fence == null || attempt.homeGroup() == state.group) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, "group=" + state.group + " is no participant of the attempt");
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.GROUP_NOT_PARTICIPANT, state.group);
     }
     return fence;
   }
@@ -100,13 +102,13 @@ final class ParticipantRequests {
         ? Results.encodeDeclinedVote(
             attempt.attempt().getDecision(),
             attempt.id(),
-            Results.createRelease(ReleaseReason.CANCELLED, ""))
+            Results.createRelease(ReleaseReason.CANCELLED))
         : vote;
   }
 
   ByteString issueWatermark(Principal sender, int homeGroup) throws RefusalException {
     Authorizer.checkRole(
-        sender.isReplicaOf(homeGroup), sender, "request the watermark for group=" + homeGroup);
+        sender.isReplicaOf(homeGroup), sender, ReasonCode.ACTION_REQUEST_WATERMARK, homeGroup);
     state.budget.checkRoom(sender);
     state.budget.addCost((long) state.reservations.listAttempts().size() * BlockBudget.STEP_COST);
     long settledBeforeDate = state.retention.getPermanentDateFloor();
@@ -131,12 +133,13 @@ final class ParticipantRequests {
       byte[][] parts) {
     DecisionKey decision = attempt.attempt().getDecision();
     if (state.recentRecords.getValue(decisionId) != null) {
-      return Results.encodeDeclinedVote(decision, attempt.id(), Settlements.CANCELLED);
+      return Results.encodeDeclinedVote(
+          decision, attempt.id(), Results.createSettledRelease(state.rules));
     }
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
       return Results.encodeDeclinedVote(
-          decision, attempt.id(), Results.createStaleEpochRelease(fence, state.epoch));
+          decision, attempt.id(), Results.createStaleEpochRelease(state, fence));
     }
     if (!state.budget.hasRoom(sender)) {
       return Results.encodeDeclinedVote(decision, attempt.id(), state.budget.createRelease(sender));
@@ -149,10 +152,9 @@ final class ParticipantRequests {
           decision,
           attempt.id(),
           Results.createRelease(
+              state.rules,
               ReleaseReason.QUOTA_EXCEEDED,
-              "the decision's earlier attempts still reserve "
-                  + reserved.effectCount
-                  + " effects"));
+              Reason.create(ReasonCode.EARLIER_ATTEMPTS_RESERVED, reserved.effectCount)));
     }
     try {
       state.authorizer.checkTimestampProof();

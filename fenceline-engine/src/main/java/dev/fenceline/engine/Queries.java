@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.Effect;
@@ -26,6 +25,7 @@ import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -84,7 +84,7 @@ final class Queries {
         Authorizer.checkRole(
             reader.equals(Principal.OPERATOR) || state.authorizer.isConsumer(reader),
             reader,
-            "copy the group's state");
+            ReasonCode.ACTION_COPY_STATE);
         yield StateMachine.Barrier.CLEARED;
       }
       case KIND_NOT_SET -> throw createKindRefusal();
@@ -92,7 +92,7 @@ final class Queries {
   }
 
   private static RefusalException createKindRefusal() {
-    return new RefusalException(ErrorCode.INVALID_ARGUMENT, "the query has no known kind");
+    return new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.UNKNOWN_QUERY_KIND);
   }
 
   Answer answerQuery(Principal reader, Query query) {
@@ -120,7 +120,7 @@ final class Queries {
         case KIND_NOT_SET -> throw new IllegalArgumentException("the query has no known kind");
       }
     } catch (RefusalException exception) {
-      answer.setRefusal(exception.getRefusal());
+      answer.setRefusal(exception.toRefusal(rules.hasReasonCodes()));
     }
     return answer.build();
   }
@@ -183,7 +183,9 @@ final class Queries {
     if (limit < 0 || limit > Limits.MAX_PAGE_SIZE) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT,
-          "limit=" + Integer.toUnsignedString(limit) + " exceeds " + Limits.MAX_PAGE_SIZE);
+          ReasonCode.PAGE_LIMIT_TOO_HIGH,
+          Integer.toUnsignedLong(limit),
+          Limits.MAX_PAGE_SIZE);
     }
     try {
       Resource resource = state.resources.getResource(name);
@@ -203,8 +205,9 @@ final class Queries {
     if (backlogByteCount > Quotas.TOTAL_BYTES) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
-          "resource %s has %s bytes of commits that wait for a reservation"
-              .formatted(Names.quote(resource.getName()), backlogByteCount));
+          ReasonCode.BACKLOG_TOO_LARGE,
+          resource.getName(),
+          backlogByteCount);
     }
     long queuedCount =
         (resource.contention == null ? 0 : resource.contention.queue.getEffectCount())
@@ -324,9 +327,7 @@ final class Queries {
             .setIsRepaired(repair.outcome() == OutcomeKind.COMMITTED)
             .build();
       }
-      throw new RefusalException(
-          ErrorCode.EFFECTS_LOST,
-          "the decision has committed, but a restore from a backup has lost its effects in this group");
+      throw new RefusalException(ErrorCode.EFFECTS_LOST, ReasonCode.PART_LOST_BY_RESTORE);
     }
     Applied merged = null;
     for (long location : row.getAppliedLocationsList()) {
@@ -396,7 +397,6 @@ final class Queries {
 
   private static RefusalException createPrunedRefusal(DecisionKey decision) {
     return new RefusalException(
-        ErrorCode.DATE_OUT_OF_RETENTION,
-        "the decision with date=" + decision.getDate() + " is past retention and pruned");
+        ErrorCode.DATE_OUT_OF_RETENTION, ReasonCode.DECISION_PRUNED, decision.getDate());
   }
 }

@@ -1,7 +1,9 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -120,22 +122,24 @@ final class Quotas {
   }
 
   Release createRelease(int coordinator) {
-    String message =
-        "coordinator=%s has %s unsettled bytes of a quota of %s; the group has %s of %s"
-            .formatted(
-                coordinator,
-                bytes.byCoordinator.get(coordinator),
-                quotaBytes,
-                bytes.total,
-                TOTAL_BYTES);
+    Reason usage =
+        Reason.create(
+            ReasonCode.BYTE_QUOTA_USED,
+            coordinator,
+            bytes.byCoordinator.get(coordinator),
+            quotaBytes,
+            bytes.total,
+            TOTAL_BYTES);
     if (rules.hasEffectQuota()) {
-      message +=
-          "; in effects, it has %s of %s and the group %s of %s"
-              .formatted(
-                  effectBytes.byCoordinator.get(coordinator) / LIMIT_BYTES_PER_EFFECT,
-                      quotaBytes / LIMIT_BYTES_PER_EFFECT,
-                  effectBytes.total / LIMIT_BYTES_PER_EFFECT, TOTAL_BYTES / LIMIT_BYTES_PER_EFFECT);
+      usage =
+          Reason.create(
+              ReasonCode.EFFECT_QUOTA_USED,
+              usage,
+              effectBytes.byCoordinator.get(coordinator) / LIMIT_BYTES_PER_EFFECT,
+              quotaBytes / LIMIT_BYTES_PER_EFFECT,
+              effectBytes.total / LIMIT_BYTES_PER_EFFECT,
+              TOTAL_BYTES / LIMIT_BYTES_PER_EFFECT);
     }
-    return Results.createRelease(ReleaseReason.QUOTA_EXCEEDED, message);
+    return Results.createRelease(rules, ReleaseReason.QUOTA_EXCEEDED, usage);
   }
 }

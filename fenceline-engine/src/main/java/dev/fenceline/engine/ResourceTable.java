@@ -8,13 +8,16 @@ import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.AmbiguousNames;
+import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.ResourceRow;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -105,7 +108,7 @@ final class ResourceTable {
       if (effect.previous == null
           && resource.getCommittedVersion() == 0
           && acceptsMissingResource(effect)) {
-        Optional<String> error = AmbiguousNames.describeNewResource(resource.getName());
+        Optional<Reason> error = AmbiguousNames.describeNewResource(resource.getName());
         if (error.isPresent()) {
           throw new RefusalException(ErrorCode.INVALID_ARGUMENT, error.get());
         }
@@ -130,8 +133,7 @@ final class ResourceTable {
     for (ResolvedEffect effect : part.effects) {
       if (effect.isPairStart) {
         throw new RefusalException(
-            ErrorCode.INVALID_ARGUMENT,
-            "effect at index " + effect.index + " is a line pair outside a compensation");
+            ErrorCode.INVALID_ARGUMENT, ReasonCode.EFFECT_IS_LINE_PAIR, effect.index);
       }
     }
   }
@@ -341,12 +343,10 @@ final class ResourceTable {
     Resource resource = getResource(effect.getResourceName());
     // Decoding replaces malformed bytes, which would give one resource several encodings.
     if (!effect.namesResource(resource)) {
-      throw new IllegalArgumentException(
-          "effect at index " + effect.index + " has a resource name that is not UTF-8");
+      throw new InvalidInputException(ReasonCode.EFFECT_NAME_NOT_UTF8, effect.index);
     }
     if (resource.getName().lastIndexOf('/') != effect.getZone().length()) {
-      throw new IllegalArgumentException(
-          "effect at index " + effect.index + " has a zone that is not terminal/zone");
+      throw new InvalidInputException(ReasonCode.EFFECT_ZONE_MALFORMED, effect.index);
     }
     effect.indexName(resource);
     int probe = 0;

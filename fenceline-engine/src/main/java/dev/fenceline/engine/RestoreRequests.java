@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.ReinstatedResult;
 import dev.fenceline.protocol.wire.RestoreAnswer;
@@ -70,14 +71,14 @@ final class RestoreRequests {
 
   static void checkTimestamp(long timestamp) throws RefusalException {
     checkArgument(
-        timestamp >= 0 && timestamp < MAX_TIMESTAMP,
-        "timestamp=" + Long.toUnsignedString(timestamp) + " is not below 2^53");
+        timestamp >= 0 && timestamp < MAX_TIMESTAMP, ReasonCode.TIMESTAMP_TOO_HIGH, timestamp);
   }
 
   /** Returns the serialized reply, or null for an acknowledgement. */
   @Nullable ByteString executeStep(Principal sender, RestoreRequest request)
       throws RefusalException {
-    Authorizer.checkRole(sender.equals(Principal.OPERATOR), sender, "accept a restore");
+    Authorizer.checkRole(
+        sender.equals(Principal.OPERATOR), sender, ReasonCode.ACTION_ACCEPT_RESTORE);
     state.budget.checkRoom(sender);
     if (!state.rules.followsRecoveryPlans()) {
       return executeCommonStep(sender, request);
@@ -91,7 +92,8 @@ final class RestoreRequests {
                   .commitRepair(request.getCommitRepair())
                   .setAttemptId(Restores.computeRequestDigest(request)));
       case STORE_PLAN_CHUNK -> {
-        checkArgument(!request.getStorePlanChunk().getContent().isEmpty(), "the chunk is empty");
+        checkArgument(
+            !request.getStorePlanChunk().getContent().isEmpty(), ReasonCode.PLAN_CHUNK_EMPTY);
         state.recoveryPlans.putChunk(request.getStorePlanChunk());
         yield null;
       }
@@ -116,22 +118,25 @@ final class RestoreRequests {
     if (request.getRecoveryGeneration() != log.getRecoveryGeneration()) {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE,
-          "the step has recovery_generation=%s, but group=%s has %s; run the command again"
-              .formatted(
-                  request.getRecoveryGeneration(), state.group, log.getRecoveryGeneration()));
+          ReasonCode.RECOVERY_GENERATION_MISMATCH,
+          request.getRecoveryGeneration(),
+          state.group,
+          log.getRecoveryGeneration());
     }
     // A faulty replica can replay a step of an earlier history before this group has ordered the
     // log.
     checkArgument(
         request.getRestartEpoch() == state.restores.getRestartEpoch()
             || request.hasCompleteAttempt(),
-        "group=%s is not in the history with restart_epoch=%s"
-            .formatted(state.group, request.getRestartEpoch()));
+        ReasonCode.RESTART_EPOCH_MISMATCH,
+        state.group,
+        request.getRestartEpoch());
     if (request.hasResumeAfterTimestamp() && log.getRecoveryGeneration() != 0) {
       RecoveryRecord recovery = log.findCurrentRecovery();
       checkArgument(
           recovery != null && state.recoveryPlans.containsPlan(recovery),
-          "group=" + state.group + " does not hold the recovery plan of the membership log");
+          ReasonCode.PLAN_NOT_STORED,
+          state.group);
     }
   }
 
@@ -182,7 +187,8 @@ final class RestoreRequests {
         int byteCount = request.getAccept().size();
         checkArgument(
             byteCount > 0 && byteCount <= MAX_SIGNATURE_BYTES,
-            "the signature has " + byteCount + " bytes");
+            ReasonCode.SIGNATURE_SIZE_INVALID,
+            byteCount);
         state.restores.acceptRestore(request.getRestartEpoch(), request.getAccept());
       }
       default -> {
@@ -221,7 +227,7 @@ final class RestoreRequests {
         }
       }
       default ->
-          throw new RefusalException(ErrorCode.INVALID_ARGUMENT, "the request has no known step");
+          throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.UNKNOWN_RESTORE_STEP);
     }
     return null;
   }
@@ -259,7 +265,7 @@ final class RestoreRequests {
     DecisionOutcome outcome = settlement.getOutcome();
     checkArgument(
         !isHome || state.decisions.getRow(decisionId).getOutcome().equals(outcome),
-        "the settlement differs from the decision's recorded outcome");
+        ReasonCode.SETTLEMENT_MISMATCH);
     checkTimestamp(outcome.getCommitTimestamp());
     if (settlement.hasOutcome()) {
       DecisionOutcome identified = settlements.identifyAttempt(decisionId, outcome);
@@ -270,7 +276,9 @@ final class RestoreRequests {
       return;
     }
     Verdict release =
-        Results.startVerdict(reserved.attempt()).setRelease(Settlements.CANCELLED).build();
+        Results.startVerdict(reserved.attempt())
+            .setRelease(Results.createSettledRelease(state.rules))
+            .build();
     if (isHome) {
       parallelAttempts.recordVerdict(reserved, release);
     } else {
@@ -285,12 +293,13 @@ final class RestoreRequests {
     checkArgument(
         imported.getKind() != OutcomeKind.OUTCOME_KIND_UNSPECIFIED
             && imported.getKind() != OutcomeKind.UNRECOGNIZED,
-        "the outcome has no known kind");
+        ReasonCode.UNKNOWN_OUTCOME_KIND);
     checkTimestamp(imported.getCommitTimestamp());
     for (PartReference part : imported.getBranch().getPartsList()) {
       checkArgument(
           part.getGroup() >= 0 && part.getGroup() < state.config.groupCount(),
-          "the outcome names the unknown group=" + part.getGroup());
+          ReasonCode.OUTCOME_GROUP_UNKNOWN,
+          part.getGroup());
     }
     if (state.decisions.isPruned(decision)) {
       // The group refuses this date, so the decision cannot get another outcome.
@@ -322,16 +331,15 @@ final class RestoreRequests {
     if (result.getIndex() > progress.getReinstatedCount()) {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE,
-          "the result has index="
-              + result.getIndex()
-              + "; expected "
-              + progress.getReinstatedCount());
+          ReasonCode.IMPORT_INDEX_MISMATCH,
+          result.getIndex(),
+          progress.getReinstatedCount());
     }
     if (result.getIndex() == progress.getReinstatedCount()) {
       checkArgument(
           state.rules.followsRecoveryPlans()
               || Version3Imports.mayReinstate(state, commits, result.getApplied()),
-          "an earlier run has imported commits that follow every reinstated result");
+          ReasonCode.IMPORT_AFTER_LATER_COMMITS);
       commits.reinstateResult(result.getApplied());
       state.restores.updateProgress().setReinstatedCount(result.getIndex() + 1);
     }
@@ -358,9 +366,10 @@ final class RestoreRequests {
     return Result.newBuilder().setRestore(answer).build().toByteString();
   }
 
-  static void checkArgument(boolean isValid, String message) throws RefusalException {
+  static void checkArgument(boolean isValid, ReasonCode code, Object... values)
+      throws RefusalException {
     if (!isValid) {
-      throw new RefusalException(ErrorCode.INVALID_ARGUMENT, message);
+      throw new RefusalException(ErrorCode.INVALID_ARGUMENT, code, values);
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.PeerWatermark;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Restore;
@@ -112,7 +113,7 @@ final class RestoreState {
 
   void checkNotSuspended() throws RefusalException {
     if (isSuspended) {
-      throw new RefusalException(ErrorCode.RESTORE_PENDING, Restores.describeSuspension(group));
+      throw new RefusalException(ErrorCode.RESTORE_PENDING, ReasonCode.GROUP_SUSPENDED, group);
     }
   }
 
@@ -135,8 +136,7 @@ final class RestoreState {
       }
     }
     throw new RefusalException(
-        ErrorCode.INVALID_ARGUMENT,
-        "group=" + group + " has no restore with restart_epoch=" + restartEpoch);
+        ErrorCode.INVALID_ARGUMENT, ReasonCode.RESTORE_UNKNOWN, group, restartEpoch);
   }
 
   /** Throws unless the restore with {@code restartEpoch} is accepted and not yet resumed. */
@@ -145,11 +145,7 @@ final class RestoreState {
         || restores.getLast().getRestartEpoch() != restartEpoch
         || restores.getLast().getOperatorSignature().isEmpty()) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          "group="
-              + group
-              + " is not suspended by an accepted restore with restart_epoch="
-              + restartEpoch);
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.GROUP_NOT_SUSPENDED, group, restartEpoch);
     }
   }
 

@@ -2,11 +2,13 @@ package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.Acknowledged;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.RefusedRequest;
 import dev.fenceline.protocol.wire.Release;
@@ -18,32 +20,37 @@ import dev.fenceline.protocol.wire.Vote;
 /** Builds serialized results and their common fields. */
 final class Results {
 
-  static final Release EXPIRED = createRelease(ReleaseReason.EXPIRED, "");
-
-  static final Release RIVAL_ATTEMPT =
-      createRelease(
-          ReleaseReason.RIVAL_ATTEMPT,
-          "the home group awaits the votes on another attempt with this home and name");
+  static final Release EXPIRED = createRelease(ReleaseReason.EXPIRED);
 
   private Results() {}
 
-  static Release createRelease(ReleaseReason reason, String message) {
-    return Release.newBuilder().setReason(reason).setMessage(message).build();
+  static Release createRelease(ReleaseReason reason) {
+    return Release.newBuilder().setReason(reason).build();
   }
 
-  static Release createStaleEpochRelease(GroupFence fence, long epoch) {
+  static Release createRelease(ExecutionRules rules, ReleaseReason reason, Reason detail) {
+    return detail.toRelease(reason, rules.hasReasonCodes());
+  }
+
+  static Release createRivalRelease(ExecutionRules rules) {
     return createRelease(
+        rules, ReleaseReason.RIVAL_ATTEMPT, Reason.create(ReasonCode.RIVAL_ATTEMPT_PENDING));
+  }
+
+  static Release createSettledRelease(ExecutionRules rules) {
+    return createRelease(rules, ReleaseReason.CANCELLED, Reason.create(ReasonCode.ATTEMPT_SETTLED));
+  }
+
+  static Release createStaleEpochRelease(GroupState state, GroupFence fence) {
+    return createRelease(
+        state.rules,
         ReleaseReason.STALE_EPOCH,
-        "the attempt names epoch="
-            + fence.getEpoch()
-            + " of group="
-            + fence.getGroup()
-            + ", which is in epoch="
-            + epoch);
+        Reason.create(
+            ReasonCode.FENCE_EPOCH_STALE, fence.getEpoch(), fence.getGroup(), state.epoch));
   }
 
   static Release createInvalidRelease(GroupState state, RefusalException cause) {
-    Release release = createRelease(ReleaseReason.INVALID_ATTEMPT, cause.getRefusal().getMessage());
+    Release release = createRelease(state.rules, ReleaseReason.INVALID_ATTEMPT, cause.getReason());
     return state.groupConfig != null && state.rules.hasMembershipLog()
         ? release.toBuilder().setGeneration(state.groupConfig.getGeneration()).build()
         : release;

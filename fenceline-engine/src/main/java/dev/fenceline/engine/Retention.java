@@ -9,6 +9,7 @@ import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.RetentionMark;
 import dev.fenceline.protocol.wire.RetentionState;
 import dev.fenceline.protocol.wire.UnsettledDates;
@@ -227,12 +228,10 @@ final class Retention {
     if (!acceptsDate(date, retentionDate)) {
       throw new RefusalException(
           ErrorCode.DATE_OUT_OF_RETENTION,
-          "date="
-              + date
-              + " is outside the accepted range "
-              + getDateFloor()
-              + " to "
-              + getDateCeiling());
+          ReasonCode.DATE_NOT_ACCEPTED,
+          date,
+          getDateFloor(),
+          getDateCeiling());
     }
   }
 

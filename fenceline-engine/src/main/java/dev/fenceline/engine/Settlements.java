@@ -13,8 +13,8 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends reservations with their verdicts, and commits the winners' reserved parts. */
 final class Settlements {
-  static final Release CANCELLED =
-      Results.createRelease(ReleaseReason.CANCELLED, "the home group has settled the attempt");
 
   private static final int MAX_TOMBSTONES = 1 << 17;
 
@@ -47,7 +45,7 @@ final class Settlements {
     CertificateVerifier.CertifiedResult certified =
         state.rules.chargesEveryProof()
             ? verifyWithinBudget(sender, certificate)
-            : state.authorizer.verifyCertificate("verdict", certificate);
+            : state.authorizer.verifyCertificate(ReasonCode.FIELD_VERDICT, certificate);
     settleVerdict(sender, certified.receipt(), certified.result().getVerdict());
   }
 
@@ -56,7 +54,8 @@ final class Settlements {
       Principal sender, Certificate certificate) throws RefusalException {
     state.budget.checkRoom(sender);
     try {
-      return state.budget.verifyCertificate(state.authorizer, "verdict", certificate);
+      return state.budget.verifyCertificate(
+          state.authorizer, ReasonCode.FIELD_VERDICT, certificate);
     } finally {
       state.budget.finishRequest(sender);
     }
@@ -65,7 +64,7 @@ final class Settlements {
   void settleVerdict(Principal sender, Receipt receipt, Verdict verdict) throws RefusalException {
     if (!verdict.hasOutcome() && !verdict.hasRelease()) {
       throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, "the certificate shows neither an outcome nor a release");
+          ErrorCode.INVALID_ARGUMENT, ReasonCode.CERTIFICATE_WITHOUT_VERDICT);
     }
     if (receipt.getGroup() != state.group) {
       RowKey decisionId = DecisionIndex.createDecisionId(verdict.getDecision());
@@ -259,7 +258,10 @@ final class Settlements {
     } else {
       addTombstone(
           new RowKey(verdict.getAttemptId().toByteArray()),
-          Results.encodeDeclinedVote(verdict.getDecision(), verdict.getAttemptId(), CANCELLED),
+          Results.encodeDeclinedVote(
+              verdict.getDecision(),
+              verdict.getAttemptId(),
+              Results.createSettledRelease(state.rules)),
           state.getMaximumExpiryMs(),
           owner);
     }

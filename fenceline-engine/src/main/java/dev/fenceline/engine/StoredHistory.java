@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RedoRow;
@@ -46,6 +47,12 @@ public final class StoredHistory {
     } else {
       writer.put(createBoundaryKey(), ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
     }
+  }
+
+  /** Returns the rules of the checkpoint. No later block has earlier ones. */
+  public static RulesVersion readRulesVersion(StateReader reader) {
+    return ExecutionRules.restoreRules(GroupState.loadEngineRow(reader).getFormatVersion())
+        .getVersion();
   }
 
   /** Returns the first block that the group has not pruned. */

@@ -263,7 +263,7 @@ class BlockBudgetTest {
                 createCommits(List.of(createLocalAttempt(1, createNewResources())))));
 
     assertThat(replies)
-        .filteredOn(reply -> reply.result().toString().contains("invalid signature"))
+        .filteredOn(reply -> reply.result().toString().contains("SIGNATURE_INVALID"))
         .hasSize(BlockBudget.LIMIT / 2 / BlockBudget.PROOF_COST);
     assertThat(isCommitted(replies.getLast())).isTrue();
   }

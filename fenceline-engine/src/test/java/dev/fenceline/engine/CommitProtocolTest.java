@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -201,7 +202,8 @@ class CommitProtocolTest {
     Reply verdict =
         cluster.commitAttempt(
             attempt, cluster.reserveAttempt(1, attempt), cluster.reserveAttempt(2, attempt));
-    assertThat(verdict.result().getVerdict().getRelease().getMessage()).contains("not in group=2");
+    assertThat(Reason.fromRelease(verdict.result().getVerdict().getRelease()).formatText())
+        .contains("not in group=2");
     cluster.finalizeVerdict(1, verdict);
     assertThat(participant.engine.getReservationCount()).isZero();
     assertThat(cluster.groups).allMatch(group -> group.appliedResults.isEmpty());
@@ -303,12 +305,9 @@ class CommitProtocolTest {
     Attempt.Builder ungranted = attempt.toBuilder().setCoordinator(2);
     ungranted.getDecisionBuilder().setHome("T02/z0");
     assertThat(
-            cluster
-                .commitAttempt(ungranted.build())
-                .result()
-                .getVerdict()
-                .getRelease()
-                .getMessage())
+            Reason.fromRelease(
+                    cluster.commitAttempt(ungranted.build()).result().getVerdict().getRelease())
+                .formatText())
         .isEqualTo("coordinator-2 has no grant for terminal \"T01\"");
     assertThat(cluster.commitAttempt(attempt).getOutcome().getKind())
         .isEqualTo(OutcomeKind.COMMITTED);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.protocol.AmbiguousNames;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
@@ -33,7 +34,8 @@ class LookAlikeNameTest {
     Reply reply = bookBerth("T01/z0/" + name, 0);
 
     assertThat(reply.getReleaseReason()).isEqualTo(ReleaseReason.INVALID_ATTEMPT);
-    assertThat(reply.result().getVerdict().getRelease().getMessage()).contains("is ambiguous");
+    assertThat(Reason.fromRelease(reply.result().getVerdict().getRelease()).formatText())
+        .contains("is ambiguous");
   }
 
   @ParameterizedTest
@@ -50,7 +52,8 @@ class LookAlikeNameTest {
     Reply reply = cluster.reserveAttempt(1, attempt);
 
     assertThat(reply.getReleaseReason()).isEqualTo(ReleaseReason.INVALID_ATTEMPT);
-    assertThat(reply.getVote().getDeclined().getMessage()).contains("U+0435 at index 8");
+    assertThat(Reason.fromRelease(reply.getVote().getDeclined()).formatText())
+        .contains("U+0435 at index 8");
   }
 
   @Test
@@ -102,6 +105,7 @@ class LookAlikeNameTest {
     for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
       String name = "a" + Character.toString(codePoint) + "\u0301";
       AmbiguousNames.describeNewResource(name)
+          .map(Reason::formatText)
           .ifPresent(error -> checksum.update(error.getBytes(StandardCharsets.UTF_8)));
     }
 

@@ -9,6 +9,7 @@ import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.engine.WirePart.Operand;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -84,7 +85,8 @@ class WirePartTest {
     Reply reply = commitPart(cluster.createDecision(), createLinePairs(1, 0), List.of());
 
     assertThat(reply.getReleaseReason()).isEqualTo(ReleaseReason.INVALID_ATTEMPT);
-    assertThat(reply.result().getVerdict().getRelease().getMessage()).contains("line pair");
+    assertThat(Reason.fromRelease(reply.result().getVerdict().getRelease()).formatText())
+        .contains("line pair");
   }
 
   @ParameterizedTest

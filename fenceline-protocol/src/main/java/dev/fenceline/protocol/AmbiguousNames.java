@@ -1,7 +1,7 @@
 package dev.fenceline.protocol;
 
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.text.Normalizer;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /**
  * Finds what makes a name look like another name with different bytes. Stored names can be
  * ambiguous. Certified results depend on {@link #describeNewResource}, so a change of its
- * characters or messages needs a rules version.
+ * characters needs a rules version.
  */
 public final class AmbiguousNames {
   private static final String SPACES =
@@ -44,12 +44,12 @@ public final class AmbiguousNames {
           "([\\x00-\\x1f\\x7f-\\x9f])|([%s])|(?!%s)([%s])|(\\x{fffd})|([\\x{2010}\\x{2011}\\x{fb00}-\\x{fb06}])"
               .formatted(SPACES, VISIBLE_JOINER, INVISIBLES));
 
-  private static final String[] CAUSES = {
-    "a control character",
-    "a non-ASCII space",
-    "an invisible character",
-    "the replacement for undecodable bytes",
-    "a typographic form of ASCII text"
+  private static final ReasonCode[] CAUSES = {
+    ReasonCode.CHARACTER_CONTROL,
+    ReasonCode.CHARACTER_NON_ASCII_SPACE,
+    ReasonCode.CHARACTER_INVISIBLE,
+    ReasonCode.CHARACTER_REPLACEMENT,
+    ReasonCode.CHARACTER_TYPOGRAPHIC
   };
 
   /**
@@ -86,14 +86,17 @@ public final class AmbiguousNames {
    * Describes why replicas create no resource with this name. Unlike the other methods, it does not
    * depend on the JDK's Unicode version.
    */
-  public static Optional<String> describeNewResource(String resource) {
-    String field = "new resource";
+  public static Optional<Reason> describeNewResource(String resource) {
     return Names.isGraphicAscii(resource)
         ? Optional.empty()
-        : describeSpaces(field, resource, true)
-            .or(() -> describeCharacter(field, resource))
-            .or(() -> describeHomoglyph(field, resource))
-            .or(() -> describeAssignedRuns(field, resource));
+        : findOuterSpace(resource, true)
+            .or(() -> findAmbiguousCharacter(resource))
+            .or(() -> findHomoglyph(resource))
+            .or(() -> findUnnormalizedRun(resource))
+            .map(
+                problem ->
+                    Reason.create(
+                        ReasonCode.FIELD_INVALID, ReasonCode.FIELD_NEW_RESOURCE, problem));
   }
 
   /** Describes the ambiguity of a decision name or a holder, if it has one. */
@@ -109,53 +112,53 @@ public final class AmbiguousNames {
   private static Optional<String> describeAmbiguity(String field, String name, boolean isPath) {
     return Names.isGraphicAscii(name)
         ? Optional.empty()
-        : describeSpaces(field, name, isPath)
-            .or(() -> describeCharacter(field, name))
-            .or(() -> describeNormalization(field, name, 0, name.length()));
+        : findOuterSpace(name, isPath)
+            .or(() -> findAmbiguousCharacter(name))
+            .or(() -> findUnnormalizedCharacter(name, 0, name.length()))
+            .map(problem -> field + " " + problem.formatText());
   }
 
-  private static Optional<String> describeSpaces(String field, String name, boolean isPath) {
+  private static Optional<Reason> findOuterSpace(String name, boolean isPath) {
     for (int index = name.indexOf(' '); index >= 0; index = name.indexOf(' ', index + 1)) {
       if (index == 0 || (isPath && name.charAt(index - 1) == '/')) {
-        return formatCause(field, name, index, "a leading space");
+        return createReason(name, index, ReasonCode.CHARACTER_LEADING_SPACE);
       } else if (index == name.length() - 1 || (isPath && name.charAt(index + 1) == '/')) {
-        return formatCause(field, name, index, "a trailing space");
+        return createReason(name, index, ReasonCode.CHARACTER_TRAILING_SPACE);
       }
     }
     return Optional.empty();
   }
 
-  private static Optional<String> describeCharacter(String field, String name) {
+  private static Optional<Reason> findAmbiguousCharacter(String name) {
     Matcher matcher = AMBIGUOUS_CHARACTER.matcher(name);
     if (matcher.find()) {
       int causeIndex = 0;
       while (matcher.start(causeIndex + 1) < 0) {
         causeIndex++;
       }
-      return formatCause(field, name, matcher.start(), CAUSES[causeIndex]);
+      return createReason(name, matcher.start(), CAUSES[causeIndex]);
     }
     return Optional.empty();
   }
 
   /** Skips the terminal, which the cluster file declares. */
-  private static Optional<String> describeHomoglyph(String field, String resource) {
+  private static Optional<Reason> findHomoglyph(String resource) {
     Matcher matcher = HOMOGLYPH_IN_LATIN_WORD.matcher(resource);
     return matcher.find(resource.indexOf('/') + 1)
-        ? formatCause(
-            field, resource, matcher.start(), "a letter of another script in a Latin word")
+        ? createReason(resource, matcher.start(), ReasonCode.CHARACTER_HOMOGLYPH)
         : Optional.empty();
   }
 
-  private static Optional<String> describeAssignedRuns(String field, String name) {
+  private static Optional<Reason> findUnnormalizedRun(String name) {
     return ASSIGNED_RUN
         .matcher(name)
         .results()
-        .flatMap(run -> describeNormalization(field, name, run.start(), run.end()).stream())
+        .flatMap(run -> findUnnormalizedCharacter(name, run.start(), run.end()).stream())
         .findFirst();
   }
 
-  private static Optional<String> describeNormalization(
-      String field, String name, int startIndex, int endIndex) {
+  private static Optional<Reason> findUnnormalizedCharacter(
+      String name, int startIndex, int endIndex) {
     int prefixEndIndex = endIndex;
     while (!Normalizer.isNormalized(
         name.substring(startIndex, prefixEndIndex), Normalizer.Form.NFC)) {
@@ -163,17 +166,14 @@ public final class AmbiguousNames {
     }
     return prefixEndIndex == endIndex
         ? Optional.empty()
-        : formatCause(field, name, prefixEndIndex, "not in Unicode normalization form NFC");
+        : createReason(name, prefixEndIndex, ReasonCode.CHARACTER_NOT_NORMALIZED);
   }
 
-  private static Optional<String> formatCause(
-      String field, String name, int charIndex, String cause) {
+  private static Optional<Reason> createReason(String name, int charIndex, ReasonCode cause) {
     return Optional.of(
-        String.format(
-            Locale.ROOT,
-            "%s %s is ambiguous: U+%04X at index %d is %s",
-            field,
-            Names.quote(name),
+        Reason.create(
+            ReasonCode.NAME_AMBIGUOUS,
+            name,
             name.codePointAt(charIndex),
             name.codePointCount(0, charIndex),
             cause));

@@ -53,7 +53,8 @@ public final class InputRules {
 
   /** Describes why a resource that is not stored cannot be created with this name. */
   public static Optional<String> describeMissingResource(String resource) {
-    return describeResource(resource).or(() -> AmbiguousNames.describeNewResource(resource));
+    return describeResource(resource)
+        .or(() -> AmbiguousNames.describeNewResource(resource).map(Reason::formatText));
   }
 
   /** Returns whether {@code effect} is a release that may be invalid input if it finds no lease. */

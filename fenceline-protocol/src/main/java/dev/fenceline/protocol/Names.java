@@ -1,10 +1,12 @@
 package dev.fenceline.protocol;
 
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Validates names and text. Each check throws {@link IllegalArgumentException}. */
 public final class Names {
@@ -16,39 +18,54 @@ public final class Names {
 
   /** Checks the form {@code terminal/zone/name}. */
   public static void checkResource(String resource) {
-    checkPath("resource", resource, 3, "terminal/zone/name");
+    checkPath(ReasonCode.FIELD_RESOURCE, resource, 3, ReasonCode.FORM_OF_RESOURCE);
   }
 
   /** Checks the form {@code terminal/zone}. */
   public static void checkZone(String zone) {
-    checkPath("home", zone, 2, "terminal/zone");
+    checkPath(ReasonCode.FIELD_HOME, zone, 2, ReasonCode.FORM_OF_ZONE);
   }
 
   /** Checks that {@code text} is well-formed Unicode of an allowed length in UTF-8. */
   public static void checkText(String field, String text, int minimumBytes, int maximumBytes) {
+    Reason problem = findTextProblem(text, minimumBytes, maximumBytes);
+    if (problem != null) {
+      throw new IllegalArgumentException(field + " " + problem.formatText());
+    }
+  }
+
+  public static void checkDecisionName(String name) {
+    checkName(ReasonCode.FIELD_DECISION_NAME, name);
+  }
+
+  private static void checkName(ReasonCode field, String name) {
+    Reason problem = findTextProblem(name, 1, Limits.MAX_NAME_BYTES);
+    if (problem != null) {
+      throw new InvalidInputException(ReasonCode.FIELD_INVALID, field, problem);
+    }
+  }
+
+  private static @Nullable Reason findTextProblem(String text, int minimumBytes, int maximumBytes) {
     // String.getBytes would substitute "?" for an unpaired surrogate.
     int byteCount = 0;
     for (int index = 0; index < text.length(); ) {
       int codePoint = text.codePointAt(index);
       if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-        throw new IllegalArgumentException(field + " has an unpaired surrogate at index " + index);
+        return Reason.create(ReasonCode.TEXT_HAS_SURROGATE, index);
       }
       byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
       index += Character.charCount(codePoint);
     }
-    if (byteCount < minimumBytes || byteCount > maximumBytes) {
-      throw new IllegalArgumentException(
-          "%s has %s bytes; expected %s to %s"
-              .formatted(field, byteCount, minimumBytes, maximumBytes));
-    }
+    return byteCount < minimumBytes || byteCount > maximumBytes
+        ? Reason.create(ReasonCode.TEXT_LENGTH_OUT_OF_RANGE, byteCount, minimumBytes, maximumBytes)
+        : null;
   }
 
   /** Returns the first segment of a zone or resource. */
   public static String getTerminal(String zoneOrResource) {
     int separator = zoneOrResource.indexOf('/');
     if (separator < 0) {
-      throw new IllegalArgumentException(
-          quote(zoneOrResource) + " does not start with terminal/zone");
+      throw new InvalidInputException(ReasonCode.PATH_WITHOUT_ZONE, zoneOrResource);
     }
     return zoneOrResource.substring(0, separator);
   }
@@ -113,16 +130,15 @@ public final class Names {
     return start == path.length() ? 0 : segmentCount;
   }
 
-  private static void checkPath(String field, String path, int expectedSegmentCount, String form) {
+  private static void checkPath(
+      ReasonCode field, String path, int expectedSegmentCount, ReasonCode form) {
     boolean isGraphicAscii = isGraphicAscii(path);
     if (!isGraphicAscii || path.isEmpty() || path.length() > Limits.MAX_NAME_BYTES) {
-      checkText(field, path, 1, Limits.MAX_NAME_BYTES);
+      checkName(field, path);
     }
     if (countSegments(path) != expectedSegmentCount
         || (!isGraphicAscii && path.chars().anyMatch(Character::isISOControl))) {
-      throw new IllegalArgumentException(
-          "%s %s must have the form %s, without control characters"
-              .formatted(field, quote(path), form));
+      throw new InvalidInputException(ReasonCode.PATH_MALFORMED, field, path, form);
     }
   }
 }

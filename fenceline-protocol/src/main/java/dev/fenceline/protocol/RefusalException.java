@@ -1,25 +1,50 @@
 package dev.fenceline.protocol;
 
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Refusal;
 
 /** A request that is refused for a stated reason. */
-public final class RefusalException extends Exception {
+public final class RefusalException extends Exception implements Reason.Source {
   private static final long serialVersionUID = 1;
 
-  private final Refusal refusal;
+  private final ErrorCode code;
+  private final transient Reason reason;
 
+  public RefusalException(ErrorCode code, Reason reason) {
+    super(reason.formatText(), null, false, false);
+    this.code = code;
+    this.reason = reason;
+  }
+
+  public RefusalException(ErrorCode code, ReasonCode reasonCode, Object... values) {
+    this(code, Reason.create(reasonCode, values));
+  }
+
+  /** Reports one server's own refusal. A refusal in a result or an answer needs a reason code. */
   public RefusalException(ErrorCode code, String message) {
-    super(message, null, false, false);
-    this.refusal = Refusal.newBuilder().setCode(code).setMessage(message).build();
+    this(code, Reason.fromText(message));
   }
 
   /** Reports the failure of an argument check. */
   public RefusalException(IllegalArgumentException cause) {
-    this(ErrorCode.INVALID_ARGUMENT, String.valueOf(cause.getMessage()));
+    this(ErrorCode.INVALID_ARGUMENT, Reason.fromException(cause));
   }
 
+  @Override
+  public Reason getReason() {
+    return reason;
+  }
+
+  /** Returns the refusal with text, which a server sends as its own. */
   public Refusal getRefusal() {
-    return refusal;
+    return toRefusal(/* hasReasonCodes= */ false);
+  }
+
+  public Refusal toRefusal(boolean hasReasonCodes) {
+    Refusal.Builder refusal = Refusal.newBuilder().setCode(code);
+    return hasReasonCodes
+        ? refusal.addAllReasons(reason.encode()).build()
+        : refusal.setMessage(reason.formatText()).build();
   }
 }

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,12 +61,19 @@ final class MissingTerminals {
       return true;
     } catch (IOException exception) {
       if (exception.getCause() instanceof FencelineException refusal
-          && refusal.getCode() == FencelineException.Code.INVALID_ARGUMENT
-          && String.valueOf(refusal.getMessage()).contains("unknown terminal")) {
+          && isUnknownTerminal(refusal)) {
         return false;
       }
       throw exception;
     }
+  }
+
+  /** A backup from before protocol version 4 refuses with text until it orders the switch. */
+  private static boolean isUnknownTerminal(FencelineException refusal) {
+    return refusal.getReasonCode().isEmpty()
+        ? refusal.getCode() == FencelineException.Code.INVALID_ARGUMENT
+            && String.valueOf(refusal.getMessage()).contains("unknown terminal")
+        : refusal.getReasonCode().equals(ReasonCode.UNKNOWN_TERMINAL.name());
   }
 
   private static String formatAddition(ClusterConfig config, String name) {

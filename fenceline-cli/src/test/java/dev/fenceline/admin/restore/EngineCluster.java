@@ -12,6 +12,7 @@ import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
@@ -257,7 +258,9 @@ final class EngineCluster implements RecoveryAccess {
     return reply.result().hasRefused()
         ? CompletableFuture.failedFuture(
             new FencelineException(
-                FencelineException.Code.valueOf(refusal.getCode().name()), refusal.getMessage()))
+                FencelineException.Code.valueOf(refusal.getCode().name()),
+                Reason.fromRefusal(refusal).formatText(),
+                refusal.getReasonsCount() == 0 ? "" : refusal.getReasons(0).getCode().name()))
         : CompletableFuture.completedFuture(reply.certificate());
   }
 

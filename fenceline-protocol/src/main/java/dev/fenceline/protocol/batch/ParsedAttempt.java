@@ -7,8 +7,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.config.Setting;
@@ -18,6 +20,7 @@ import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -96,33 +99,37 @@ public final class ParsedAttempt {
     try {
       attempt = PARSER.parseFrom(bytes);
     } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalArgumentException("malformed attempt: " + exception.getMessage(), exception);
+      throw new InvalidInputException(
+          ReasonCode.ATTEMPT_MALFORMED, Reason.fromException(exception));
     }
     // A padded attempt could be reserved, and then be too large for the batch that resolves it.
     if (attempt.getSerializedSize() != bytes.size()) {
-      throw new IllegalArgumentException("the attempt has an unknown or redundant field");
+      throw new InvalidInputException(ReasonCode.ATTEMPT_HAS_UNKNOWN_FIELD);
     }
     int homeGroup = checkDecision(config, attempt.getDecision());
-    checkCount("candidate", attempt.getCandidatesCount(), Limits.MAX_BRANCHES);
-    checkCount("fence", attempt.getFencesCount(), Limits.MAX_GROUPS_PER_ATTEMPT);
+    checkCount(
+        ReasonCode.CANDIDATE_COUNT_OUT_OF_RANGE, attempt.getCandidatesCount(), Limits.MAX_BRANCHES);
+    checkCount(
+        ReasonCode.FENCE_COUNT_OUT_OF_RANGE,
+        attempt.getFencesCount(),
+        Limits.MAX_GROUPS_PER_ATTEMPT);
     long windowMs = Integer.toUnsignedLong(attempt.getTimestampWindowMs());
     if (windowMs > Limits.MAX_TIMESTAMP_WINDOW_MS) {
-      throw new IllegalArgumentException(
-          "timestamp_window_ms=" + windowMs + " exceeds " + Limits.MAX_TIMESTAMP_WINDOW_MS);
+      throw new InvalidInputException(
+          ReasonCode.TIMESTAMP_WINDOW_TOO_LONG, windowMs, Limits.MAX_TIMESTAMP_WINDOW_MS);
     }
     checkLeaseOrigins(attempt);
     checkRetentionDate(attempt);
     int previousGroup = -1;
     for (GroupFence fence : attempt.getFencesList()) {
       if (fence.getGroup() <= previousGroup || fence.getGroup() >= config.groupCount()) {
-        throw new IllegalArgumentException(
-            "fence group=" + fence.getGroup() + " is unknown or out of order");
+        throw new InvalidInputException(ReasonCode.FENCE_GROUP_INVALID, fence.getGroup());
       }
       previousGroup = fence.getGroup();
     }
     GroupFence homeFence = findFence(attempt, homeGroup);
     if (homeFence == null) {
-      throw new IllegalArgumentException("the attempt has no fence for home group=" + homeGroup);
+      throw new InvalidInputException(ReasonCode.HOME_FENCE_MISSING, homeGroup);
     }
     for (Candidate candidate : attempt.getCandidatesList()) {
       checkCandidate(attempt, candidate);
@@ -235,16 +242,14 @@ public final class ParsedAttempt {
   /** Validates a decision key and returns its home group. */
   public static int checkDecision(ClusterConfig config, DecisionKey decision) {
     Names.checkZone(decision.getHome());
-    Names.checkText("decision name", decision.getName(), 1, Limits.MAX_NAME_BYTES);
+    Names.checkDecisionName(decision.getName());
     long granularity = config.getSetting(Setting.DATE_GRANULARITY_SECONDS);
     if (decision.getDate() < 0 || decision.getDate() % granularity != 0) {
-      throw new IllegalArgumentException(
-          "date=%s is not a non-negative multiple of date_granularity_seconds=%s"
-              .formatted(decision.getDate(), granularity));
+      throw new InvalidInputException(ReasonCode.DATE_NOT_ALIGNED, decision.getDate(), granularity);
     }
     // An unknown field would make two encodings of one decision compare as different.
     if (!decision.getUnknownFields().isEmpty()) {
-      throw new IllegalArgumentException("the decision key has an unknown field");
+      throw new InvalidInputException(ReasonCode.DECISION_KEY_HAS_UNKNOWN_FIELD);
     }
     return config.getGroup(decision.getHome());
   }
@@ -296,9 +301,11 @@ public final class ParsedAttempt {
         && (!decision.getIsCompensation()
             || retentionDate <= decision.getDate()
             || retentionDate - decision.getDate() > RetentionPolicy.MAX_EXTENDED_SECONDS)) {
-      throw new IllegalArgumentException(
-          "retention_date=%d needs a compensation, and must be 1 to %d s above date=%d"
-              .formatted(retentionDate, RetentionPolicy.MAX_EXTENDED_SECONDS, decision.getDate()));
+      throw new InvalidInputException(
+          ReasonCode.RETENTION_DATE_INVALID,
+          retentionDate,
+          RetentionPolicy.MAX_EXTENDED_SECONDS,
+          decision.getDate());
     }
   }
 
@@ -309,30 +316,29 @@ public final class ParsedAttempt {
     }
     int maximum = attempt.getDecision().getIsCompensation() ? Limits.MAX_EFFECTS_PER_BRANCH : 0;
     if (count > maximum) {
-      throw new IllegalArgumentException("lease origin count=" + count + " exceeds " + maximum);
+      throw new InvalidInputException(ReasonCode.TOO_MANY_LEASE_ORIGINS, count, maximum);
     }
   }
 
   private static void checkCandidate(Attempt attempt, Candidate candidate) {
-    checkCount("part", candidate.getPartsCount(), Limits.MAX_GROUPS_PER_ATTEMPT);
+    checkCount(
+        ReasonCode.PART_COUNT_OUT_OF_RANGE,
+        candidate.getPartsCount(),
+        Limits.MAX_GROUPS_PER_ATTEMPT);
     int previousGroup = -1;
     for (PartReference part : candidate.getPartsList()) {
       if (part.getGroup() <= previousGroup
           || findFence(attempt, part.getGroup()) == null
           || part.getDigest().size() != Digests.SIZE) {
-        throw new IllegalArgumentException(
-            "the part in group="
-                + part.getGroup()
-                + " is out of order, or lacks a fence or a digest");
+        throw new InvalidInputException(ReasonCode.PART_REFERENCE_INVALID, part.getGroup());
       }
       previousGroup = part.getGroup();
     }
   }
 
-  private static void checkCount(String item, int count, int maximum) {
+  private static void checkCount(ReasonCode code, int count, int maximum) {
     if (count < 1 || count > maximum) {
-      throw new IllegalArgumentException(
-          "%s count=%s; expected 1 to %s".formatted(item, count, maximum));
+      throw new InvalidInputException(code, count, maximum);
     }
   }
 }

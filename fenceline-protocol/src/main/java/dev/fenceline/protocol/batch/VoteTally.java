@@ -1,6 +1,7 @@
 package dev.fenceline.protocol.batch;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Candidate;
@@ -11,6 +12,7 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Verdict;
@@ -73,6 +75,11 @@ public final class VoteTally {
 
   /** Returns null if the verdict depends on a missing vote. */
   public @Nullable Verdict deriveVerdict() {
+    return deriveVerdict(/* hasReasonCodes= */ true);
+  }
+
+  /** Derives the verdict in the encoding of a block's rules. */
+  public @Nullable Verdict deriveVerdict(boolean hasReasonCodes) {
     Vote homeVote = votesByGroup.get(homeGroup);
     if (homeVote == null) {
       return null;
@@ -97,7 +104,7 @@ public final class VoteTally {
       }
       timestamp = Math.max(timestamp, getVote(part.getGroup()).getProposedTimestamp());
     }
-    Release.Builder release = findRelease(index, timestamp);
+    Release.Builder release = findRelease(index, timestamp, hasReasonCodes);
     if (release != null) {
       return verdict.setRelease(release.addAllFailures(failures)).build();
     }
@@ -174,7 +181,7 @@ public final class VoteTally {
   }
 
   /** Returns why the candidate at {@code index} cannot commit with {@code timestamp}, or null. */
-  private Release.@Nullable Builder findRelease(int index, long timestamp) {
+  private Release.@Nullable Builder findRelease(int index, long timestamp, boolean hasReasonCodes) {
     Release.Builder contended = findContendedRelease(index);
     if (contended != null) {
       return contended;
@@ -186,18 +193,15 @@ public final class VoteTally {
         return vote.getDeclined().toBuilder();
       }
       if (getStatus(vote, index) != CandidateStatus.RESERVED) {
-        return startRelease(ReleaseReason.INVALID_ATTEMPT)
-            .setMessage(describeMissingVote(index, part.getGroup()));
+        return Reason.create(ReasonCode.CANDIDATE_LACKS_VOTE, index, part.getGroup())
+            .toRelease(ReleaseReason.INVALID_ATTEMPT, hasReasonCodes)
+            .toBuilder();
       }
       lowestProposal = Math.min(lowestProposal, vote.getProposedTimestamp());
     }
     return timestamp > ParsedAttempt.computeTimestampLimit(attempt, lowestProposal)
         ? startRelease(ReleaseReason.TIMESTAMP_WINDOW_EXCEEDED).setTimestamp(timestamp)
         : null;
-  }
-
-  public static String describeMissingVote(int candidateIndex, int group) {
-    return "the candidate at index " + candidateIndex + " lacks the vote of group=" + group;
   }
 
   private DecisionOutcome.Builder startOutcome(OutcomeKind kind) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.config.Membership;
@@ -17,6 +18,7 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.IncludedResult;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.ReplicaSignature;
@@ -178,7 +180,8 @@ public final class CertificateVerifier {
     try {
       checkHomeGroup(certified.receipt(), certified.result());
     } catch (IllegalArgumentException exception) {
-      throw new InvalidCertificateException("malformed attempt: " + exception.getMessage());
+      throw new InvalidCertificateException(
+          ReasonCode.ATTEMPT_MALFORMED, Reason.fromException(exception));
     }
     return certified;
   }
@@ -188,7 +191,7 @@ public final class CertificateVerifier {
       throws InvalidCertificateException {
     if (certificate.getFormatVersion() != FORMAT_VERSION) {
       throw new InvalidCertificateException(
-          "unsupported format_version=" + certificate.getFormatVersion());
+          ReasonCode.FORMAT_VERSION_UNSUPPORTED, certificate.getFormatVersion());
     }
     Receipt receipt = verifyProof(certificate.getProof());
     return new CertifiedResult(
@@ -199,7 +202,7 @@ public final class CertificateVerifier {
   public Result verifyResult(CommitProof proof, Receipt receipt, IncludedResult included)
       throws InvalidCertificateException {
     if (!MerkleTree.isIncluded(included, receipt.getResultCount(), receipt.getResultsRoot())) {
-      throw new InvalidCertificateException("the Merkle path does not lead to results_root");
+      throw new InvalidCertificateException(ReasonCode.MERKLE_PATH_INVALID);
     }
     try {
       Result result = Result.parseFrom(included.getResult());
@@ -208,7 +211,8 @@ public final class CertificateVerifier {
       checkHomeGroup(receipt, result);
       return result;
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
-      throw new InvalidCertificateException("malformed result: " + exception.getMessage());
+      throw new InvalidCertificateException(
+          ReasonCode.RESULT_MALFORMED, Reason.fromException(exception));
     }
   }
 
@@ -216,8 +220,7 @@ public final class CertificateVerifier {
     if (result.hasVerdict()
         && getConfig().getGroup(result.getVerdict().getDecision().getHome())
             != receipt.getGroup()) {
-      throw new InvalidCertificateException(
-          "group=" + receipt.getGroup() + " is not the home group of the verdict's decision");
+      throw new InvalidCertificateException(ReasonCode.VERDICT_NOT_FROM_HOME, receipt.getGroup());
     }
   }
 
@@ -280,27 +283,24 @@ public final class CertificateVerifier {
         && Long.compareUnsigned(signed.getEpoch(), pin.getRestartEpoch()) >= 0
         && (pin.hasRestartEpoch() || !olderPinCheck.isLostBeforePin(getConfig(), pin, signed))) {
       throw new InvalidCertificateException(
-          "the keys of epoch=%d end with another receipt, at sequence=%d"
-              .formatted(signed.getEpoch(), pin.getSequence()));
+          ReasonCode.RECEIPT_AFTER_PIN, signed.getEpoch(), pin.getSequence());
     }
     if (replacedKeys == ReplacedKeys.UNEXPIRED_UP_TO_PIN
         && log.isKeySetExpired(signed.getGroup(), signed.getEpoch())) {
       throw new InvalidCertificateException(
-          "%d or more keys of epoch=%d are retired, so the proof needs the receipts of group=%d from sequence=%d to the pinned sequence=%d"
-              .formatted(
-                  MembershipLog.EXPIRY_KEY_COUNT,
-                  signed.getEpoch(),
-                  signed.getGroup(),
-                  signed.getSequence(),
-                  pin.getSequence()));
+          ReasonCode.KEYS_EXPIRED,
+          MembershipLog.EXPIRY_KEY_COUNT,
+          signed.getEpoch(),
+          signed.getGroup(),
+          signed.getSequence(),
+          pin.getSequence());
     }
   }
 
   private Receipt verifyReceiptChain(List<ByteString> receipts) throws InvalidCertificateException {
     if (receipts.isEmpty() || receipts.size() > Limits.MAX_RECEIPTS_PER_PROOF) {
       throw new InvalidCertificateException(
-          "receipt count=%s; expected 1 to %s"
-              .formatted(receipts.size(), Limits.MAX_RECEIPTS_PER_PROOF));
+          ReasonCode.RECEIPT_COUNT_OUT_OF_RANGE, receipts.size(), Limits.MAX_RECEIPTS_PER_PROOF);
     }
     Receipt first = parseReceipt(receipts.get(0));
     for (int index = 1; index < receipts.size(); index++) {
@@ -310,8 +310,7 @@ public final class CertificateVerifier {
       if (receipt.getGroup() != first.getGroup()
           || receipt.getSequence() != first.getSequence() + index
           || !receipt.getParentReceiptHash().equals(parentHash)) {
-        throw new InvalidCertificateException(
-            "receipt at index " + index + " does not extend its predecessor");
+        throw new InvalidCertificateException(ReasonCode.RECEIPT_CHAIN_BROKEN, index);
       }
     }
     return first;
@@ -321,11 +320,12 @@ public final class CertificateVerifier {
     try {
       Receipt receipt = Receipt.parseFrom(bytes);
       if (!receipt.getClusterId().equals(getConfig().clusterId())) {
-        throw new InvalidCertificateException("the receipt's cluster_id is not this cluster's");
+        throw new InvalidCertificateException(ReasonCode.CLUSTER_ID_MISMATCH);
       }
       return receipt;
     } catch (InvalidProtocolBufferException exception) {
-      throw new InvalidCertificateException("malformed receipt: " + exception.getMessage());
+      throw new InvalidCertificateException(
+          ReasonCode.RECEIPT_MALFORMED, Reason.fromException(exception));
     }
   }
 
@@ -334,7 +334,7 @@ public final class CertificateVerifier {
       throws InvalidCertificateException {
     if (proof.getSignaturesCount() != Quorums.QUORUM) {
       throw new InvalidCertificateException(
-          "signature count=%s; expected %s".formatted(proof.getSignaturesCount(), Quorums.QUORUM));
+          ReasonCode.SIGNATURE_COUNT_MISMATCH, proof.getSignaturesCount(), Quorums.QUORUM);
     }
     ByteString signedReceipt = proof.getReceipts(proof.getReceiptsCount() - 1);
     int previousIndex = -1;
@@ -342,8 +342,7 @@ public final class CertificateVerifier {
       ReplicaSignature signature = proof.getSignatures(position);
       int index = signature.getReplicaIndex();
       if (index <= previousIndex) {
-        throw new InvalidCertificateException(
-            "replica_index=" + index + " is repeated or out of order");
+        throw new InvalidCertificateException(ReasonCode.SIGNER_OUT_OF_ORDER, index);
       }
       Principal signer = Principal.ofReplica(signed.getGroup(), index);
       SignedStatement vote =
@@ -356,7 +355,8 @@ public final class CertificateVerifier {
               vote.domain(),
               vote.message(),
               vote.signature())) {
-        throw new InvalidCertificateException("invalid signature of " + signer);
+        throw new InvalidCertificateException(
+            ReasonCode.SIGNATURE_INVALID, signed.getGroup(), index);
       }
       previousIndex = index;
     }

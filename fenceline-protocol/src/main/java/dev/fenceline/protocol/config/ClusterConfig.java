@@ -1,9 +1,11 @@
 package dev.fenceline.protocol.config;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -221,7 +223,7 @@ public record ClusterConfig(
     String terminalName = Names.getTerminal(zoneOrResource);
     Terminal terminal = terminals.get(terminalName);
     if (terminal == null) {
-      throw new IllegalArgumentException("unknown terminal " + Names.quote(terminalName));
+      throw new InvalidInputException(ReasonCode.UNKNOWN_TERMINAL, terminalName);
     }
     int zoneEnd = zoneOrResource.indexOf('/', terminalName.length() + 1);
     String zone =

@@ -1,7 +1,9 @@
 package dev.fenceline.protocol.effect;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -113,8 +115,8 @@ public final class EffectCursor {
       return false;
     }
     index++;
-    require(recordCount++ < Limits.MAX_EFFECTS_PER_BRANCH, "exceeds the limit on effects");
-    require(tableOffset - endOffset > HEADER_BYTES, "is truncated");
+    require(recordCount++ < Limits.MAX_EFFECTS_PER_BRANCH, ReasonCode.EFFECT_BEYOND_COUNT_LIMIT);
+    require(tableOffset - endOffset > HEADER_BYTES, ReasonCode.EFFECT_TRUNCATED);
     long header = (long) LONGS.get(part, endOffset);
     operation = (int) header & 0xff;
     if (operation == LINE_PAIR && acceptsLinePairs) {
@@ -129,12 +131,12 @@ public final class EffectCursor {
     zoneLength = readStringLength(zoneOffset);
     textLength = readStringLength(textOffset);
     expandedByteCount += FIXED_BYTES + zoneLength + 1 + nameLength + textLength;
-    require(expandedByteCount <= Limits.MAX_PART_BYTES, "exceeds the size limit of a part");
-    require(zoneLength > 0 && nameLength > 0, "has an empty zone or name");
-    require(hasValidOperands(), "has an invalid operation, operand or text length");
+    require(expandedByteCount <= Limits.MAX_PART_BYTES, ReasonCode.EFFECT_BEYOND_SIZE_LIMIT);
+    require(zoneLength > 0 && nameLength > 0, ReasonCode.EFFECT_NAME_EMPTY);
+    require(hasValidOperands(), ReasonCode.EFFECT_OPERAND_INVALID);
     require(
         isTableAscii || UnsafeByteOperations.unsafeWrap(part, textOffset, textLength).isValidUtf8(),
-        "has text that is not UTF-8");
+        ReasonCode.EFFECT_TEXT_NOT_UTF8);
     return true;
   }
 
@@ -232,8 +234,9 @@ public final class EffectCursor {
   private void readOperands(int firstWidth, int secondWidth) {
     int secondOffset = nameOffset + nameLength + firstWidth;
     endOffset = secondOffset + secondWidth;
-    require(endOffset <= tableOffset, "is truncated");
-    require(firstWidth <= Long.BYTES && secondWidth <= Long.BYTES, "has an operand over 8 bytes");
+    require(endOffset <= tableOffset, ReasonCode.EFFECT_TRUNCATED);
+    require(
+        firstWidth <= Long.BYTES && secondWidth <= Long.BYTES, ReasonCode.EFFECT_OPERAND_TOO_WIDE);
     firstOperand = readOperand(secondOffset, firstWidth);
     long acquireMask = ((operation ^ ACQUIRE_LEASE) - 1L) >> 63;
     long noMinimumMask = (((operation ^ POST_LEDGER_LINE) | secondWidth) - 1L) >> 63;
@@ -249,9 +252,9 @@ public final class EffectCursor {
   }
 
   private int readStringLength(int offset) {
-    require(offset <= part.length, "has a string outside the table");
+    require(offset <= part.length, ReasonCode.EFFECT_STRING_OUT_OF_BOUNDS);
     int length = (char) CHARS.get(part, offset - Character.BYTES);
-    require(offset + length <= part.length, "has a string outside the table");
+    require(offset + length <= part.length, ReasonCode.EFFECT_STRING_OUT_OF_BOUNDS);
     return length;
   }
 
@@ -276,9 +279,9 @@ public final class EffectCursor {
     return (combined & 0x8080808080808080L) == 0;
   }
 
-  private void require(boolean condition, String problem) {
+  private void require(boolean condition, ReasonCode problem) {
     if (!condition) {
-      throw new IllegalArgumentException("effect at index " + index + " " + problem);
+      throw new InvalidInputException(ReasonCode.EFFECT_INVALID, index, problem);
     }
   }
 }

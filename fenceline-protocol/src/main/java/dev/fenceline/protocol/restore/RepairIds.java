@@ -14,10 +14,8 @@ import java.util.stream.Stream;
 /** Names the decision that commits a missing part again. See docs/restore-reference.md. */
 public final class RepairIds {
   /** The compensation of the original reverses its repairs, and would do so a second time. */
-  public static final String COMPENSATION_REFUSAL =
-      "a repair cannot be compensated; compensate the decision that it repairs";
-
   private static final String PREFIX = "repair-";
+
   private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-f]{64}");
 
   private RepairIds() {}

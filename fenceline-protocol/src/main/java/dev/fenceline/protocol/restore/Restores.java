@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -16,6 +17,7 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.Restore;
@@ -127,9 +129,7 @@ public final class Restores {
         && kind != Result.KindCase.REFUSED
         && kind != Result.KindCase.ACKNOWLEDGED
         && kind != Result.KindCase.RESTORE) {
-      throw new InvalidCertificateException(
-          "the receipt declares a restore without operator_signature, and cannot certify a result of kind="
-              + kind);
+      throw new InvalidCertificateException(ReasonCode.RECEIPT_PROVISIONAL, kind.getNumber());
     }
   }
 
@@ -249,11 +249,7 @@ public final class Restores {
 
   /** Returns one line that tells a caller or an operator why {@code group} does not answer. */
   public static String describeSuspension(int group) {
-    return "group="
-        + group
-        + " was restored from a backup and may lack commits; it waits for 'fenceline group accept-restore --group "
-        + group
-        + "'";
+    return Reason.create(ReasonCode.GROUP_SUSPENDED, group).formatText();
   }
 
   private static ByteString encodeAcceptance(int group, Restore restore) {

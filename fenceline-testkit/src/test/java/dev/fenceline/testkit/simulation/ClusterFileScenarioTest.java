@@ -7,6 +7,7 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
@@ -226,7 +227,7 @@ class ClusterFileScenarioTest {
 
   @Test
   void addsATerminalWithoutChangingEarlierRefusals() {
-    assertThat(submitAbort("T02/quay").getRefused().getRefusal().getMessage())
+    assertThat(Reason.fromRefusal(submitAbort("T02/quay").getRefused().getRefusal()).formatText())
         .contains("unknown terminal");
 
     operator.submitChange(

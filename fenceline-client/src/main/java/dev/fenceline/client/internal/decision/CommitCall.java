@@ -10,7 +10,7 @@ import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.client.internal.group.Submission;
-import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -222,7 +222,7 @@ final class CommitCall extends PendingCall<Outcome>
       return wait;
     }
     return "%s; an earlier attempt ended as %s %s"
-        .formatted(wait, lastRelease.getReason(), Names.quote(lastRelease.getMessage()));
+        .formatted(wait, lastRelease.getReason(), Reason.fromRelease(lastRelease).formatEscaped());
   }
 
   void startAttemptIfReady() {
@@ -350,7 +350,7 @@ final class CommitCall extends PendingCall<Outcome>
               new FencelineException(
                   FencelineException.Code.RESOURCE_EXHAUSTED,
                   "every attempt was released, and the last exceeded a quota: "
-                      + Names.quote(release.getMessage())));
+                      + Reason.fromRelease(release).formatEscaped()));
           return;
         }
       }
@@ -369,7 +369,7 @@ final class CommitCall extends PendingCall<Outcome>
           reportRefusal(
               new FencelineException(
                   FencelineException.Code.INVALID_ARGUMENT,
-                  "the attempt is invalid: " + Names.quote(release.getMessage())));
+                  "the attempt is invalid: " + Reason.fromRelease(release).formatEscaped()));
           return;
         }
         decision.getLaunches().forEach(launch -> launch.launcher.session.view.resetClock());

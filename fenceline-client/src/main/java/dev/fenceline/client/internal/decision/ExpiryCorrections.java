@@ -1,6 +1,8 @@
 package dev.fenceline.client.internal.decision;
 
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Release;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +15,7 @@ import java.util.regex.Pattern;
  * the client computes them. The leader's clock determines the cap.
  */
 final class ExpiryCorrections {
-  /** The text is part of certified results, so it never changes. */
+  /** The text of a release under protocol version 3, which has no reason codes. */
   private static final Pattern EXCESS_MESSAGE =
       Pattern.compile("expiry_ms=(\\d{1,18}) exceeds the maximum (\\d{1,18})");
 
@@ -37,18 +39,31 @@ final class ExpiryCorrections {
    * expiries are first made distinct.
    */
   boolean recordExcess(Release release, List<GroupFence> fences, long marginMs) {
-    Matcher matcher = EXCESS_MESSAGE.matcher(release.getMessage());
-    if (!matcher.find()) {
+    Reason reason = readReason(release);
+    if (reason.getCode() != ReasonCode.EXPIRY_TOO_LATE) {
       return false;
     }
-    long expiryMs = Long.parseLong(matcher.group(1));
-    long excessMs = expiryMs - Long.parseLong(matcher.group(2));
+    long expiryMs = reason.getNumber("expiry_ms");
+    long excessMs = expiryMs - reason.getNumber("maximum_ms");
     List<Integer> groups = listGroups(fences, expiryMs);
     if (groups.size() == 1) {
       correctionsMs.merge(groups.get(0), excessMs + marginMs, Long::sum);
     }
     needsDistinctExpiries |= groups.size() > 1;
     return !groups.isEmpty();
+  }
+
+  private static Reason readReason(Release release) {
+    if (release.getDetailsCount() == 0) {
+      Matcher matcher = EXCESS_MESSAGE.matcher(release.getMessage());
+      if (matcher.find()) {
+        return Reason.create(
+            ReasonCode.EXPIRY_TOO_LATE,
+            Long.parseLong(matcher.group(1)),
+            Long.parseLong(matcher.group(2)));
+      }
+    }
+    return Reason.fromRelease(release);
   }
 
   private static List<Integer> listGroups(List<GroupFence> fences, long expiryMs) {

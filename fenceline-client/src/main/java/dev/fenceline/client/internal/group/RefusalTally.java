@@ -1,8 +1,8 @@
 package dev.fenceline.client.internal.group;
 
 import dev.fenceline.client.FencelineException;
-import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,10 @@ public final class RefusalTally {
           case UPGRADE_PENDING -> FencelineException.Code.UPGRADE_PENDING;
           default -> FencelineException.Code.UNAVAILABLE;
         };
+    Reason reason = Reason.fromRefusal(refusal);
     return new FencelineException(
-        code, "group=" + group + " refused the request: " + Names.quote(refusal.getMessage()));
+        code,
+        "group=" + group + " refused the request: " + reason.formatEscaped(),
+        refusal.getReasonsCount() == 0 ? "" : reason.getCode().name());
   }
 }

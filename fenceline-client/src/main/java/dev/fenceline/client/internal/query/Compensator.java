@@ -8,6 +8,7 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.decision.Coordinator;
 import dev.fenceline.client.internal.decision.InfeasibleException;
 import dev.fenceline.client.internal.decision.Outcomes;
+import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
@@ -15,6 +16,7 @@ import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,7 +46,7 @@ public final class Compensator {
       throw new IllegalArgumentException("a compensation cannot be compensated");
     }
     if (RepairIds.isRepair(original.toKey())) {
-      throw new IllegalArgumentException(RepairIds.COMPENSATION_REFUSAL);
+      throw new InvalidInputException(ReasonCode.COMPENSATION_OF_REPAIR);
     }
     return queries
         .readOutcomeAnswer(original)

@@ -32,6 +32,7 @@ public final class Monitor {
   private final CommittedState state;
   private final ClientMonitor clients;
   private final VoteMonitor votes;
+  private final ReasonMonitor reasons;
   private final Map<CheckpointId, List<byte[]>> checkpointRows = new HashMap<>();
   private int snapshotCount;
   private int prunedCheckpointCount;
@@ -43,6 +44,7 @@ public final class Monitor {
     state = new CommittedState(config, violations, requests);
     clients = new ClientMonitor(state, violations, requests);
     votes = new VoteMonitor(violations, liars, logs);
+    reasons = new ReasonMonitor(violations, config.groupCount(), config.getProtocolVersion());
   }
 
   public Violations getViolations() {
@@ -121,6 +123,7 @@ public final class Monitor {
     try {
       Receipt receipt = Receipt.parseFrom(block.getReceipt());
       state.observeBlock(replica, receipt, block);
+      reasons.observeBlock(receipt, block);
       votes.observeCertifiableReceipt(replica.group(), receipt.getSequence(), block.getReceipt());
       return receipt;
     } catch (InvalidProtocolBufferException exception) {
@@ -132,6 +135,7 @@ public final class Monitor {
   public void observeState(
       Principal replica, long sequence, StateReader reader, boolean isSnapshot) {
     snapshotCount += isSnapshot ? 1 : 0;
+    reasons.observeRules(replica.group(), sequence, StoredHistory.readRulesVersion(reader));
     long retainedSequence = StoredHistory.readFirstRetainedSequence(reader);
     if (retainedSequence > 1) {
       prunedCheckpointCount++;

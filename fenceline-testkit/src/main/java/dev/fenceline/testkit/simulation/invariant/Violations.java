@@ -35,6 +35,8 @@ public final class Violations {
     CLIENT_OUTCOME,
     /** P6: no alarm with at most 2 faulty members. */
     FALSE_ALARM,
+    /** From protocol version 4, a result has reason codes and no free text. */
+    REASON_CODES,
     /** P5 and P6: an honest replica passes on only valid signatures. */
     EXPORTED_SIGNATURE,
     /** After the faults end, every request finishes and the replicas converge. */
