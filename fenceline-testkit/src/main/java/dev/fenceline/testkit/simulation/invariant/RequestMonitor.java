@@ -3,6 +3,7 @@ package dev.fenceline.testkit.simulation.invariant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -38,7 +39,8 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
   private Frame lastFrame = Frame.getDefaultInstance();
 
   RequestMonitor(ClusterConfig config) {
-    this.config = config;
+    // The cluster may switch during the run, and the latest version has every field.
+    this.config = config.withInitialProtocolVersion(ProtocolVersion.LATEST);
   }
 
   @Override
