@@ -1,42 +1,30 @@
 package dev.fenceline.client.internal.decision;
 
-import dev.fenceline.client.BranchId;
 import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.call.PendingCall;
-import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.client.internal.group.Submission;
-import dev.fenceline.protocol.Reason;
-import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
-import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Verdict;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Makes attempts, one at a time, until the decision has an outcome or the call times out. */
+/**
+ * Makes attempts, one at a time, until the decision has an outcome or the call times out. {@link
+ * CommitState} lists the transitions.
+ */
 final class CommitCall extends PendingCall<Outcome>
     implements AttemptRun.Owner, CommitWindow.Waiter {
-
-  private static final int MAX_INVALID_ATTEMPTS = 3;
-
-  /**
-   * One attempt in this many goes to the home group whatever the votes say. The home group may find
-   * the blocked candidate infeasible, or know an outcome.
-   */
-  private static final int HOME_VISIT_INTERVAL = 6;
 
   /** A retry could not read the outcome either, so {@code Unknown} would never be resolved. */
   private static final Set<FencelineException.Code> FINAL_READ_REFUSALS =
@@ -51,57 +39,22 @@ final class CommitCall extends PendingCall<Outcome>
   /** The decision's id, with the kind of date that this call has. */
   private final DecisionId id;
 
-  private final List<EncodedBranch> ranking;
   private final CertificateFormat format;
-  private final boolean isRejectionAllowed;
-  private final List<Infeasibility> failures = new ArrayList<>(0);
+  private final CommitRanking ranking;
+  private final RetryPolicy retries;
+  private final LaunchProbes launchProbes;
+  private final WindowAdmission windows = new WindowAdmission();
+  private final OutcomeProbe outcomeProbe = new OutcomeProbe();
 
-  /** The branches ranked above this index are certified as infeasible. */
-  private int firstOpenIndex;
+  private CommitState state = CommitState.Preparing.INSTANCE;
 
-  private @Nullable AttemptRun attempt;
+  /** The last launch that has delayed the next attempt. */
   private @Nullable PartLaunch missingLaunch;
-  private @Nullable Certificate ageProof;
-  private boolean isBlockedInDoubt;
-  private @Nullable Release lastRelease;
-  private Scheduler.@Nullable Timer backoffTimer;
 
-  /** The window in which the first attempt waits. It passes its groups in ascending order. */
-  private @Nullable CommitWindow awaitedWindow;
-
-  private int lastWindowGroup = -1;
-
-  /** Set once the home group has named another date for the implicit one. No attempt follows. */
-  private @Nullable DecisionKey decidedKey;
-
-  private long backoffNanos;
   private long callId;
   private long startNanos;
-  private long probeDelayNanos;
-  private long probeAtNanos;
   private long firstAttemptNanos;
   private int attemptCount;
-  private int invalidAttemptCount;
-  private int attemptGeneration;
-  private boolean areStalledGroupsProbed;
-  private boolean isOutcomeProbed;
-  private boolean isClockChecked;
-
-  /** Once the home group has blocked the decision, each attempt renews the claim there. */
-  private boolean isBlockedAtHome;
-
-  /** Set once every branch has failed, and none because of an ambiguous release. */
-  private boolean areReleasesChecked;
-
-  private boolean isReadingLeases;
-
-  /**
-   * Set once a launch was renewed because of a full disk, so that no stale answer ends the call.
-   */
-  private boolean isDiskProbed;
-
-  /** Set once a refusal has ruled out any further attempt. */
-  private boolean isReadingOutcome;
 
   CommitCall(
       Attempts attempts,
@@ -109,7 +62,7 @@ final class CommitCall extends PendingCall<Outcome>
       ReleaseCheck releaseCheck,
       LiveDecision decision,
       DecisionId id,
-      List<EncodedBranch> ranking,
+      List<EncodedBranch> branches,
       CertificateFormat format) {
     this.format = format;
     this.attempts = attempts;
@@ -117,71 +70,48 @@ final class CommitCall extends PendingCall<Outcome>
     this.releaseCheck = releaseCheck;
     this.decision = decision;
     this.id = id;
-    this.ranking = ranking;
     // A rejection is final, and would make the original decision irreversible.
-    this.isRejectionAllowed = !id.isCompensation();
+    ranking = new CommitRanking(branches, /* isRejectionAllowed= */ !id.isCompensation());
+    retries = new RetryPolicy(attempts, decision);
+    launchProbes = new LaunchProbes(decision);
   }
 
   @Override
   protected void onStart() {
     startNanos = attempts.getNowNanos();
-    probeDelayNanos = Timing.computeOutcomeProbeDelayNanos(getDeadlineNanos() - startNanos);
-    probeAtNanos = startNanos + probeDelayNanos;
+    outcomeProbe.scheduleFirstProbe(startNanos, getDeadlineNanos());
     callId = attempts.createCallId();
-    decision.addCommit(this, ranking);
+    decision.addCommit(this, ranking.getBranches());
     startAttemptIfReady();
   }
 
   @Override
   protected void onTick(long nowNanos) {
-    if (attempt == null) {
-      startAttemptIfReady();
+    if (state instanceof CommitState.Attempting attempting) {
+      attempting.run().checkExpiry(nowNanos);
     } else {
-      attempt.checkExpiry(nowNanos);
+      startAttemptIfReady();
     }
-    if (!isOutcomeProbed && nowNanos - probeAtNanos >= 0 && isAwaitingParticipant()) {
-      probeOutcome();
+    if (outcomeProbe.isDue(nowNanos) && isAwaitingParticipant()) {
+      outcomeProbe.probeOutcome(
+          attempts, verdicts, id, this::isAwaitingParticipant, this::redirectToOutcome);
     }
   }
 
   private boolean isAwaitingParticipant() {
-    if (isFinished() || decidedKey != null || isReadingOutcome) {
+    if (isFinished()) {
       return false;
     }
-    if (attempt != null) {
-      return !attempt.hasHomeRequest();
+    if (state instanceof CommitState.Attempting attempting) {
+      return !attempting.run().hasHomeRequest();
     }
-    if (awaitedWindow != null) {
-      return lastWindowGroup != decision.homeGroup;
+    if (state instanceof CommitState.Queued) {
+      return windows.getLastGroup() != decision.homeGroup;
     }
-    return missingLaunch != null
+    return state instanceof CommitState.Preparing
+        && missingLaunch != null
         && !missingLaunch.isAcknowledged()
         && missingLaunch.launcher.session.group != decision.homeGroup;
-  }
-
-  /** An earlier call's outcome needs only the home group. Without one, the wait continues. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void probeOutcome() {
-    isOutcomeProbed = true;
-    verdicts
-        .readOutcome(id)
-        .whenComplete(
-            (answer, failure) -> {
-              if (failure != null || (answer.hasOutcome() && !isAwaitingParticipant())) {
-                isOutcomeProbed = false;
-                probeAtNanos = attempts.getNowNanos() + probeDelayNanos;
-              } else if (answer.hasOutcome()) {
-                if (attempt != null) {
-                  takeAttempt().detach();
-                }
-                redirectToOutcome(Outcomes.getDecidedId(id, answer));
-              } else {
-                // Another call can still decide without the participant.
-                isOutcomeProbed = false;
-                probeDelayNanos *= 2;
-                probeAtNanos = attempts.getNowNanos() + probeDelayNanos;
-              }
-            });
   }
 
   @Override
@@ -191,90 +121,93 @@ final class CommitCall extends PendingCall<Outcome>
 
   @Override
   protected void onFinish() {
-    if (backoffTimer != null) {
-      backoffTimer.cancel();
+    if (state instanceof CommitState.Released released && released.backoffTimer != null) {
+      released.backoffTimer.cancel();
+    } else if (state instanceof CommitState.Attempting attempting) {
+      attempting.run().detach();
     }
-    if (attempt != null) {
-      attempt.detach();
-    }
-    if (awaitedWindow != null) {
-      awaitedWindow.removeWaiter(this);
-    }
+    windows.removeWaiter(this);
     decision.removeCommit(this);
   }
 
   @Override
   protected String describeWait() {
-    if (isReadingLeases) {
+    if (state instanceof CommitState.Released released && released.isReadingLeases) {
       return "the resources of the effects with an ambiguous name or time";
     }
-    if (isReadingOutcome) {
+    if (state instanceof CommitState.ReadingOutcome
+        || (state instanceof CommitState.Redirected redirected && redirected.followsRefusal())) {
       return "any earlier outcome, since a group refuses new attempts";
     }
-    if (awaitedWindow != null) {
-      return "group=" + lastWindowGroup + " to answer this client's earlier commits";
+    if (windows.isWaiting()) {
+      return "group=" + windows.getLastGroup() + " to answer this client's earlier commits";
     }
-    String wait =
-        attempt != null
-            ? "the " + attempt.describeWait()
-            : missingLaunch != null ? missingLaunch.describeWait() : "the next attempt";
-    if (lastRelease == null) {
-      return wait;
+    if (state instanceof CommitState.Attempting attempting) {
+      return retries.appendLastRelease("the " + attempting.run().describeWait());
     }
-    return "%s; an earlier attempt ended as %s %s"
-        .formatted(wait, lastRelease.getReason(), Reason.fromRelease(lastRelease).formatEscaped());
+    return retries.appendLastRelease(
+        missingLaunch != null ? missingLaunch.describeWait() : "the next attempt");
   }
 
   void startAttemptIfReady() {
-    if (isFinished()
-        || attempt != null
-        || backoffTimer != null
-        || decidedKey != null
-        || isReadingLeases
-        || isReadingOutcome
-        || awaitedWindow != null) {
+    if (isFinished() || !(state instanceof CommitState.Preparing)) {
       return;
     }
     CandidateSelector selection =
         attempts.createSelector(
-            decision.homeGroup, firstOpenIndex > 0 || ageProof != null, attemptCount == 0);
+            decision.homeGroup,
+            ranking.getFirstOpenIndex() > 0 || retries.getAgeProof() != null,
+            attemptCount == 0);
     if (!decision.getHomeLaunch().isAcknowledged()) {
       awaitLaunch(decision.getHomeLaunch());
-    } else if (!selection.selectCandidates(listEligibleBranches())) {
+    } else if (!selection.selectCandidates(ranking.listEligibleBranches())) {
       awaitLaunch(selection.getMissingLaunch());
-    } else if (!listExhaustedLaunches(selection).isEmpty()) {
-      handleFullDisks(listExhaustedLaunches(selection));
-    } else if (probeStalledGroups(selection)) {
+    } else if (!launchProbes.listExhaustedLaunches(selection, format).isEmpty()) {
+      handleFullDisks(launchProbes.listExhaustedLaunches(selection, format));
+    } else if (launchProbes.probeStalledGroups(selection)) {
       startAttemptIfReady();
-    } else if (attemptCount > 0 || passWindows(selection.getGroups())) {
-      areStalledGroupsProbed = false;
-      int lastIndex = firstOpenIndex + selection.getCandidates().size() - 1;
-      boolean isReleaseCheck = needsReleaseCheck(lastIndex);
-      boolean isLast = lastIndex == ranking.size() - 1 && !isReleaseCheck;
-      boolean isParallel = format == CertificateFormat.VOTES;
-      boolean isLate =
-          attemptCount > 0 || missingLaunch != null || (!isParallel && selection.hasExtraRound());
-      missingLaunch = null;
-      if (attemptCount++ == 0) {
-        firstAttemptNanos = attempts.getNowNanos();
-      }
+    } else if (attemptCount > 0 || windows.passWindows(attempts, selection.getGroups(), this)) {
+      startAttempt(selection);
+    } else {
+      state = CommitState.Queued.INSTANCE;
+    }
+  }
 
-      // Only the home group knows whether this decision has itself released the missing lease.
-      boolean needsHome = isReleaseCheck || isBlockedAtHome;
-      var terms =
-          new Attempts.Terms(
-              callId,
-              id.isDateImplicit(),
-              isClockChecked,
-              isLast && isRejectionAllowed,
-              isParallel,
-              !needsHome && attemptCount % HOME_VISIT_INTERVAL != 0,
-              ageProof);
-      attemptGeneration = attempts.getGeneration();
-      attempt = attempts.createAttempt(decision, selection, terms);
-      // The retries of a contended resource are many, and a block for each would overload its
-      // group.
-      attempt.start(this, isLate && ageProof == null);
+  private void startAttempt(CandidateSelector selection) {
+    int lastIndex = ranking.getFirstOpenIndex() + selection.getCandidates().size() - 1;
+    boolean isParallel = format == CertificateFormat.VOTES;
+    boolean isLate =
+        attemptCount > 0 || missingLaunch != null || (!isParallel && selection.hasExtraRound());
+    missingLaunch = null;
+    if (attemptCount++ == 0) {
+      firstAttemptNanos = attempts.getNowNanos();
+    }
+    launchProbes.onAttemptStarted();
+    retries.onAttemptStarted();
+
+    // Only the home group knows whether this decision has itself released the missing lease.
+    boolean needsHome = ranking.needsReleaseCheck(lastIndex) || retries.needsHome(attemptCount);
+    var terms =
+        new Attempts.Terms(
+            callId,
+            id.isDateImplicit(),
+            retries.isClockChecked(),
+            ranking.mayReject(lastIndex),
+            isParallel,
+            !needsHome,
+            retries.getAgeProof());
+    AttemptRun run = attempts.createAttempt(decision, selection, terms);
+    state = new CommitState.Attempting(run);
+    // The retries of a contended resource are many, and a block for each would overload its group.
+    run.start(this, isLate && retries.getAgeProof() == null);
+  }
+
+  @Override
+  public void onWindowOpen() {
+    windows.removeWaiter(this);
+    if (state instanceof CommitState.Queued) {
+      state = CommitState.Preparing.INSTANCE;
+      startAttemptIfReady();
     }
   }
 
@@ -283,10 +216,8 @@ final class CommitCall extends PendingCall<Outcome>
     AttemptRun ended = takeAttempt();
     DecisionOutcome outcome = verdict.getOutcome();
     boolean isReplay = !outcome.getAttemptId().equals(ended.plan.id());
-    if (isReplay) {
-      failures.clear();
-    } else {
-      addFailures(outcome.getFailuresList());
+    if (!isReplay) {
+      ranking.addFailures(outcome.getFailuresList());
       recordLeases(ended, outcome);
     }
     Submission request = ended.getLastAnsweredRequest();
@@ -297,92 +228,49 @@ final class CommitCall extends PendingCall<Outcome>
             request.getQueuedNanos(),
             request.getRoundTrip(),
             attempts.getNowNanos()));
+    List<Infeasibility> failures = isReplay ? List.of() : ranking.getFailures();
     complete(
         Outcomes.createOutcome(
                 verdicts.retention, id, verdict, certificate, isReplay, failures, attemptCount)
-            .applyRanking(listBranchIds()));
+            .applyRanking(ranking.listBranchIds(null)));
   }
 
   @Override
   public void onReleased(Release release, Certificate certificate) {
     AttemptRun ended = takeAttempt();
-    lastRelease = release;
-    int firstFailedIndex = firstOpenIndex;
-    addFailures(release.getFailuresList());
-    int lastFailedIndex = firstOpenIndex - 1;
-    boolean needsLeases = lastFailedIndex >= firstFailedIndex && needsReleaseCheck(lastFailedIndex);
-    if (endCallOnFailures()) {
+    var released = new CommitState.Released();
+    state = released;
+    int firstFailedIndex = ranking.getFirstOpenIndex();
+    ranking.addFailures(release.getFailuresList());
+    RuntimeException finalFailure = ranking.findFinalFailure();
+    if (finalFailure != null) {
+      fail(finalFailure);
       return;
     }
-    if (needsLeases) {
-      readLeases(ranking.get(lastFailedIndex));
+    int lastFailedIndex = ranking.getFirstOpenIndex() - 1;
+    if (lastFailedIndex >= firstFailedIndex && ranking.needsReleaseCheck(lastFailedIndex)) {
+      readLeases(released, ranking.getBranches().get(lastFailedIndex));
     }
-    switch (release.getReason()) {
-      case CANDIDATES_EXHAUSTED -> {
-        backoffNanos = 0;
-      }
-      case TIMESTAMP_WINDOW_EXCEEDED -> decision.exceededWindowCount++;
-      case DECIDED_ON_OTHER_DATE -> {
-        redirectToOutcome(id.withDate(release.getDecidedDate()));
-        return;
-      }
-      case STALE_IMPLICIT_DATE -> {
-        isClockChecked = verdicts.checkClock(this, release);
-        if (!isClockChecked) {
-          return;
-        }
-      }
-      case CONTENDED -> {
-        // The proof of a wait for a reservation in doubt stops the claims in every group.
-        if (ageProof == null || isBlockedInDoubt || release.getIsBlockedInDoubt()) {
-          ageProof = certificate;
-        }
-        isBlockedInDoubt = release.getIsBlockedInDoubt();
-        isBlockedAtHome |= ended.isBlockedOnlyAtHome();
-      }
-      case QUOTA_EXCEEDED -> {
-        // An attempt that is in flight at the deadline would make the outcome unknown.
-        long retryNanos =
-            Timing.MAX_BACKOFF_NANOS
-                + Math.max(Timing.MIN_TIMEOUT_NANOS, 2 * ended.getElapsedNanos());
-        if (getDeadlineNanos() - attempts.getNowNanos() < retryNanos) {
-          reportRefusal(
-              new FencelineException(
-                  FencelineException.Code.RESOURCE_EXHAUSTED,
-                  "every attempt was released, and the last exceeded a quota: "
-                      + Reason.fromRelease(release).formatEscaped()));
-          return;
-        }
-      }
-      case EXPIRED -> {
-        decision.expiredAttemptCount++;
-        decision.expiryCorrections.clearCorrections();
-        renewLaunches(ended);
-      }
-      case INVALID_ATTEMPT -> {
-        // An expiry beyond the cap is invalid too, but the caller's input is not.
-        if (!decision.expiryCorrections.recordExcess(
-                release, ended.plan.attempt().getFencesList(), attempts.getExpiryMarginMs())
-            && !spansMembershipChange(release)
-            && !attempts.hasExpiredTimestampProof(ended.plan)
-            && ++invalidAttemptCount == MAX_INVALID_ATTEMPTS) {
-          reportRefusal(
-              new FencelineException(
-                  FencelineException.Code.INVALID_ARGUMENT,
-                  "the attempt is invalid: " + Reason.fromRelease(release).formatEscaped()));
-          return;
-        }
-        decision.getLaunches().forEach(launch -> launch.launcher.session.view.resetClock());
-        renewLaunches(ended);
-      }
-      default -> {}
+    ranking.reopenLastBranch();
+    if (release.getReason() == ReleaseReason.STALE_IMPLICIT_DATE
+        && !verdicts.checkClock(this, release)) {
+      return;
     }
-    retryAfterBackoff();
+
+    FencelineException refusal =
+        retries.recordRelease(ended, release, certificate, launchProbes, getDeadlineNanos());
+    if (refusal != null) {
+      reportRefusal(refusal);
+    } else if (release.getReason() == ReleaseReason.DECIDED_ON_OTHER_DATE) {
+      redirectToOutcome(id.withDate(release.getDecidedDate()));
+    } else {
+      retryAfterBackoff(released);
+    }
   }
 
   @Override
   public void onFailed(FencelineException failure, boolean isInDoubt) {
-    attempt = null;
+    clearAttempt();
     if (isInDoubt) {
       interrupt(failure);
     } else {
@@ -392,7 +280,7 @@ final class CommitCall extends PendingCall<Outcome>
 
   @Override
   public void onRefused(FencelineException refusal) {
-    attempt = null;
+    clearAttempt();
     reportRefusal(refusal);
   }
 
@@ -406,31 +294,19 @@ final class CommitCall extends PendingCall<Outcome>
   }
 
   private void redirectToOutcome(DecisionId decided) {
-    decidedKey = decided.toKey();
+    if (state instanceof CommitState.Attempting) {
+      takeAttempt().detach();
+    }
+    state = new CommitState.Redirected(state instanceof CommitState.ReadingOutcome);
+    DecisionKey decidedKey = decided.toKey();
     decision.decidedKey = decidedKey;
-    verdicts.redirectToOutcome(this, decided, outcome -> outcome.applyRanking(listBranchIds()));
-  }
-
-  /** Lists the launches in the groups that must order an attempt's release, but would refuse it. */
-  private List<PartLaunch> listExhaustedLaunches(CandidateSelector selection) {
-    if (decision.getHomeLaunch().isDiskShareExhausted) {
-      return List.of(decision.getHomeLaunch());
-    }
-    if (format != CertificateFormat.VOTES) {
-      return List.of();
-    }
-    return selection.getCandidates().stream()
-        .flatMap(candidate -> candidate.parts.stream())
-        .map(EncodedBranch.Part::getLaunch)
-        .filter(launch -> launch.isDiskShareExhausted)
-        .toList();
+    verdicts.redirectToOutcome(
+        this, decided, outcome -> outcome.applyRanking(ranking.listBranchIds(decidedKey)));
   }
 
   /** Ends the call without signing an attempt, which would stay in doubt without a release. */
   private void handleFullDisks(List<PartLaunch> launches) {
-    if (!isDiskProbed) {
-      isDiskProbed = true;
-      launches.forEach(PartLaunch::renewRun);
+    if (launchProbes.probeDisks(launches)) {
       startAttemptIfReady();
       return;
     }
@@ -441,7 +317,7 @@ final class CommitCall extends PendingCall<Outcome>
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void failUnlessDecided(FencelineException refusal) {
-    isReadingOutcome = true;
+    state = CommitState.ReadingOutcome.INSTANCE;
     verdicts
         .readOutcome(id)
         .whenComplete(
@@ -464,12 +340,6 @@ final class CommitCall extends PendingCall<Outcome>
             });
   }
 
-  /** A group refuses the keys and grants of another generation than its own. */
-  private boolean spansMembershipChange(Release release) {
-    return release.hasGeneration()
-        && Math.min(release.getGeneration(), attemptGeneration) < attempts.getGeneration();
-  }
-
   private void recordLeases(AttemptRun ended, DecisionOutcome outcome) {
     int index = outcome.getCandidateIndex();
     if (outcome.getKind() == OutcomeKind.COMMITTED
@@ -479,36 +349,17 @@ final class CommitCall extends PendingCall<Outcome>
     }
   }
 
-  /** Returns the ids that the ranking has under the date of the outcome. */
-  private List<BranchId> listBranchIds() {
-    DecisionKey key = decidedKey;
-    List<BranchId> ids = new ArrayList<>(ranking.size());
-    for (EncodedBranch branch : ranking) {
-      ids.add(key == null ? branch.id : branch.computeId(key));
-    }
-    return ids;
-  }
-
-  /**
-   * An ambiguous release that finds no lease is invalid input, as is an expected version of a
-   * missing resource with an ambiguous name. It must lead to neither a lower rank nor a rejection,
-   * so its branch is the last candidate of an attempt that cannot reject.
-   */
-  private boolean needsReleaseCheck(int index) {
-    return ranking.get(index).hasAmbiguousCondition && !areReleasesChecked;
-  }
-
   /** Delays the next attempt until the releases of {@code failed} are known to have leases. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void readLeases(EncodedBranch failed) {
-    isReadingLeases = true;
+  private void readLeases(CommitState.Released released, EncodedBranch failed) {
+    released.isReadingLeases = true;
     releaseCheck
         .checkReleases(failed)
         .whenComplete(
             (ignored, failure) -> {
-              isReadingLeases = false;
+              released.isReadingLeases = false;
               if (failure == null) {
-                startAttemptIfReady();
+                retryIfDue();
               } else {
                 fail(
                     failure.getCause() instanceof RuntimeException cause
@@ -516,58 +367,6 @@ final class CommitCall extends PendingCall<Outcome>
                         : new IllegalStateException(failure));
               }
             });
-  }
-
-  private List<EncodedBranch> listEligibleBranches() {
-    int lastIndex = firstOpenIndex;
-    while (lastIndex < ranking.size() - 1 && !needsReleaseCheck(lastIndex)) {
-      lastIndex++;
-    }
-    return ranking.subList(firstOpenIndex, lastIndex + 1);
-  }
-
-  /** Returns whether the failures of released attempts have ended the call. */
-  private boolean endCallOnFailures() {
-    if (!isRejectionAllowed && firstOpenIndex == ranking.size()) {
-      fail(new InfeasibleException(failures.stream().findFirst()));
-      return true;
-    }
-    for (Infeasibility failure : failures) {
-      if (isRejectionAllowed && failure.findWarning().isPresent()) {
-        fail(
-            new FencelineException(
-                FencelineException.Code.INVALID_ARGUMENT, failure.formatMessage()));
-        return true;
-      }
-    }
-    if (firstOpenIndex == ranking.size()) {
-      // The last branch is judged again, in an attempt that can reject.
-      areReleasesChecked = true;
-      BranchId lastId = ranking.get(--firstOpenIndex).id;
-      failures.removeIf(failure -> failure.branchId().equals(lastId));
-    }
-    return false;
-  }
-
-  private boolean passWindows(BitSet groups) {
-    while (awaitedWindow == null && groups.length() > lastWindowGroup + 1) {
-      lastWindowGroup = groups.nextSetBit(lastWindowGroup + 1);
-      CommitWindow window = attempts.getCommitWindow(lastWindowGroup);
-      awaitedWindow = window.passOrWait(this) ? null : window;
-    }
-    return awaitedWindow == null;
-  }
-
-  @Override
-  public void onWindowOpen() {
-    awaitedWindow = null;
-    startAttemptIfReady();
-  }
-
-  private AttemptRun takeAttempt() {
-    AttemptRun ended = Objects.requireNonNull(attempt);
-    attempt = null;
-    return ended;
   }
 
   private void awaitLaunch(PartLaunch launch) {
@@ -579,63 +378,39 @@ final class CommitCall extends PendingCall<Outcome>
     }
   }
 
-  private void addFailures(List<EffectFailure> certified) {
-    for (int index = 0; index < certified.size() && firstOpenIndex < ranking.size(); index++) {
-      EffectFailure failure = certified.get(index);
-      ranking
-          .get(firstOpenIndex++)
-          .locateFailure(failure.getGroup(), failure)
-          .ifPresent(failures::add);
+  private AttemptRun takeAttempt() {
+    AttemptRun ended = ((CommitState.Attempting) state).run();
+    clearAttempt();
+    return ended;
+  }
+
+  private void clearAttempt() {
+    if (state instanceof CommitState.Attempting) {
+      state = CommitState.Preparing.INSTANCE;
     }
   }
 
-  /**
-   * Renews the launches in groups that seem to have no quorum, once for each attempt, and returns
-   * whether it did. The attempt would otherwise strand reservations in its other groups.
-   */
-  private boolean probeStalledGroups(CandidateSelector selection) {
-    if (areStalledGroupsProbed || selection.getGroups().cardinality() == 1) {
-      return false;
-    }
-    probeIfStalled(decision.getHomeLaunch());
-    for (EncodedBranch candidate : selection.getCandidates()) {
-      candidate.parts.forEach(part -> probeIfStalled(part.getLaunch()));
-    }
-    return areStalledGroupsProbed;
-  }
-
-  private void probeIfStalled(PartLaunch launch) {
-    if (launch.launcher.session.health.isQuorumInDoubt()) {
-      launch.renewRun();
-      areStalledGroupsProbed = true;
-    }
-  }
-
-  /**
-   * Makes the next attempt wait for new acknowledgements. They carry each group's clock, and keep
-   * the call from reserving resources again while one of its groups has no quorum.
-   */
-  private void renewLaunches(AttemptRun ended) {
-    decision.getHomeLaunch().renewRun();
-    for (EncodedBranch candidate : ended.plan.candidates()) {
-      candidate.parts.forEach(part -> part.getLaunch().renewRun());
-    }
-  }
-
-  /** The first retry is immediate. Later ones wait for a random, growing delay. */
-  private void retryAfterBackoff() {
+  private void retryAfterBackoff(CommitState.Released released) {
+    Runnable endBackoff =
+        () -> {
+          released.backoffTimer = null;
+          released.isBackoffElapsed = true;
+          retryIfDue();
+        };
+    long backoffNanos = retries.takeBackoffNanos();
     if (backoffNanos == 0) {
-      backoffNanos = Timing.MIN_BACKOFF_NANOS;
-      startAttemptIfReady();
-      return;
+      endBackoff.run();
+    } else {
+      released.backoffTimer = attempts.scheduleRetry(backoffNanos, endBackoff);
     }
-    backoffTimer =
-        attempts.scheduleRetry(
-            backoffNanos,
-            () -> {
-              backoffTimer = null;
-              startAttemptIfReady();
-            });
-    backoffNanos = Math.min(backoffNanos * 3 / 2, Timing.MAX_BACKOFF_NANOS);
+  }
+
+  private void retryIfDue() {
+    if (state instanceof CommitState.Released released
+        && released.isBackoffElapsed
+        && !released.isReadingLeases) {
+      state = CommitState.Preparing.INSTANCE;
+      startAttemptIfReady();
+    }
   }
 }
