@@ -105,8 +105,9 @@ public final class Journal implements Closeable {
     Files.createDirectory(target);
     long firstKey = new SnapshotFile(source).linkIfIntact(target);
     JournalScan scan = new JournalScan(source, firstKey, _ -> {});
-    long missingKey =
-        Segments.findLastMissingKey(scan.getSegments(), new SnapshotFile(target).readSegmentKeys());
+    List<Long> listedKeys = new SnapshotFile(target).readSegmentKeys();
+    scan.checkSingleJournal(firstKey, listedKeys);
+    long missingKey = Segments.findLastMissingKey(scan.getSegments(), listedKeys);
     for (Path file : scan.getSegments().subMap(missingKey, scan.getEndKey()).values()) {
       Files.createLink(target.resolve(file.getFileName()), file);
     }

@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.storage;
 
+import java.util.List;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -71,6 +72,55 @@ final class JournalScan {
           "%s has %d bytes, but %d were synced".formatted(file, endOffset, marker.offset()));
     }
     throw new IOException(Segments.getFile(directory, getFollowingKey()) + " is missing");
+  }
+
+  /**
+   * Throws if the directory mixes the files of two journals, as after a copy over an older one.
+   * Damage cannot cause that: it removes entries, and never makes segments overlap.
+   *
+   * @param listedKeys the segments that the snapshot names, or none
+   */
+  void checkSingleJournal(long firstKey, List<Long> listedKeys) throws IOException {
+    long markerKey = readMarkerKey();
+    for (long key : segments.keySet()) {
+      Long nextKey = segments.higherKey(key);
+      boolean isUnlisted = key < firstKey && !listedKeys.isEmpty() && key > listedKeys.getFirst() && !listedKeys.contains(key);
+      // A segment starts only once the marker is in the previous one.
+      if (isUnlisted
+          || (nextKey != null
+              && (key > markerKey
+                  || (key >= Math.min(firstKey, markerKey) && reachesSegment(key, nextKey))))) {
+        throw new IOException(
+            "%s mixes the files of two journals at %s, and is unchanged. That happens if a directory is copied over an older one. Move it aside, and copy the current directory again"
+                .formatted(directory, Segments.getFile(directory, key).getFileName()));
+      }
+    }
+  }
+
+  private long readMarkerKey() {
+    try {
+      SyncMarker marker = SyncMarker.readMarker(directory);
+      return marker == null ? Long.MAX_VALUE : marker.segmentKey();
+    } catch (IOException _) {
+      // checkComplete reports it.
+      return Long.MAX_VALUE;
+    }
+  }
+
+  /** Returns whether the segment with {@code key} has a block of the one with {@code nextKey}. */
+  private boolean reachesSegment(long key, long nextKey) throws IOException {
+    try (FileChannel input = FileChannel.open(Segments.getFile(directory, key))) {
+      for (long offset = 0; offset < input.size(); ) {
+        JournalRecord record = JournalRecord.readPrefix(input, offset);
+        if (Segments.createKey(Segments.getGeneration(key), record.sequence()) >= nextKey) {
+          return true;
+        }
+        offset = record.getEndOffset();
+      }
+    } catch (JournalRecord.DamageException _) {
+      // checkComplete reports it.
+    }
+    return false;
   }
 
   private long getFollowingKey() {
