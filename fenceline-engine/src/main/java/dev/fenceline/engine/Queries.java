@@ -108,7 +108,7 @@ final class Queries {
         case OUTCOME ->
             answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit(), rules));
         case APPLIED_EFFECTS ->
-            answer.setAppliedEffects(readApplied(reader, query.getAppliedEffects()));
+            answer.setAppliedEffects(readApplied(reader, query.getAppliedEffects(), query.getAppliedResource()));
         case RESOURCE_LIST -> {
           state.budget.addCost((long) Limits.MAX_PAGE_SIZE * BlockBudget.EFFECT_COST);
           answer
@@ -123,6 +123,15 @@ final class Queries {
       answer.setRefusal(exception.toRefusal(rules.hasReasonCodes()));
     }
     return answer.build();
+  }
+
+  private static boolean appliesResource(Applied applied, String resource) {
+    for (var cursor = new EffectCursor(applied.getPart().toByteArray()); cursor.advance(); ) {
+      if (applied.getVersions(cursor.getIndex()) != 0 && cursor.getResource().equals(resource)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private GroupTimeAnswer.Builder readGroupTime(GroupTimeQuery query, ExecutionRules rules) {
@@ -315,7 +324,7 @@ final class Queries {
   }
 
   /** Merges the decision's results into one, since each of them repeats the whole part. */
-  private AppliedEffectsAnswer readApplied(Principal reader, DecisionKey decision)
+  private AppliedEffectsAnswer readApplied(Principal reader, DecisionKey decision, String resource)
       throws RefusalException {
     DecisionRow row = readDecision(decision);
     if (row.getIsPartMissing() && row.getAppliedLocationsCount() == 0) {
@@ -330,6 +339,7 @@ final class Queries {
       throw new RefusalException(ErrorCode.EFFECTS_LOST, ReasonCode.PART_LOST_BY_RESTORE);
     }
     Applied merged = null;
+    long resourceSequence = 0;
     for (long location : row.getAppliedLocationsList()) {
       state.budget.addCost(BlockBudget.EFFECT_COST);
       Applied applied =
@@ -339,6 +349,9 @@ final class Queries {
         throw createPrunedRefusal(decision);
       }
       merged = merged == null ? applied : mergeApplied(merged, applied);
+      if (!resource.isEmpty() && applied.getOriginsCount() == 0 && appliesResource(applied, resource)) {
+        resourceSequence = Outbox.getSequence(location);
+      }
     }
     if (merged == null) {
       return AppliedEffectsAnswer.getDefaultInstance();
@@ -363,10 +376,11 @@ final class Queries {
       DecisionKey compensation = decision.toBuilder().setIsCompensation(true).build();
       isCompensationMissing =
           readDecision(compensation).getAppliedLocationsCount() == 0
-              || readApplied(Principal.OPERATOR, compensation).getIsRemainderMissing();
+              || readApplied(Principal.OPERATOR, compensation, "").getIsRemainderMissing();
     }
     return AppliedEffectsAnswer.newBuilder()
         .addApplied(merged)
+        .setResourceSequence(resourceSequence)
         .setIsRemainderMissing(row.getIsPartMissing() && hasUnappliedWrite)
         .setIsCompensationMissing(isCompensationMissing)
         .build();

@@ -313,6 +313,19 @@ final class RestoredCommandsTest {
   }
 
   @Test
+  void reportsACommandByItsBlockAfterACopyOfTheState() throws IOException {
+    startFromCopy(4);
+    CommandQuery.Builder query =
+        CommandQuery.newBuilder().setResource(CRANE).setDecision(DECISION).setCommitTimestamp(4);
+    assertThat(readState(query.setSequence(3))).isEqualTo(COMMAND_UNKNOWN);
+    assertThat(readState(query.setSequence(5))).isEqualTo(COMMAND_PENDING);
+
+    applyBlocks(BLOCKS.subList(3, 5));
+    assertThat(readState(query)).isEqualTo(COMMAND_EXECUTED);
+    assertThat(readState(query.setCommitTimestamp(3).setSequence(4))).isEqualTo(COMMAND_UNKNOWN);
+  }
+
+  @Test
   void reportsAReservationThatACopyOfTheStateNamesAsUnknown() throws IOException {
     startFromCopy(
         3, Optional.of(declareReservations(OTHER_DECISION).getRestore().getRestoredReservations()));
@@ -437,13 +450,12 @@ final class RestoredCommandsTest {
 
   private CommandState readState(String resource, DecisionKey decision, long commitTimestamp)
       throws IOException {
-    CommandQuery query =
-        CommandQuery.newBuilder()
-            .setResource(resource)
-            .setDecision(decision)
-            .setCommitTimestamp(commitTimestamp)
-            .build();
-    return ledger.getDurableState().answerQuery(query).getState();
+    return readState(
+        CommandQuery.newBuilder().setResource(resource).setDecision(decision).setCommitTimestamp(commitTimestamp));
+  }
+
+  private CommandState readState(CommandQuery.Builder query) throws IOException {
+    return ledger.getDurableState().answerQuery(query.build()).getState();
   }
 
   @Test

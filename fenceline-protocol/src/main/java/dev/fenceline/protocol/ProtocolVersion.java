@@ -40,6 +40,14 @@ public enum ProtocolVersion {
     return rules;
   }
 
+  public boolean reportsAppliedSequence() {
+    return isAtLeast(V4);
+  }
+
+  public boolean holdsUndeliveredBlocks() {
+    return isAtLeast(V4);
+  }
+
   public boolean isAtLeast(ProtocolVersion other) {
     return getNumber() >= other.getNumber();
   }

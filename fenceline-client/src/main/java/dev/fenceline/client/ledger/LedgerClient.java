@@ -176,9 +176,15 @@ public final class LedgerClient implements AutoCloseable {
             .setDecision(decision)
             .setCommitTimestamp(commitTimestamp);
     int group = getConfig().getGroup(resource);
-    return readAppliedAnswer(group, decision)
+    Query.Builder effects = Query.newBuilder().setAppliedEffects(decision);
+    if (getConfig().getProtocolVersion().reportsAppliedSequence()) {
+      effects.setAppliedResource(resource);
+    }
+    return runQuery(group, effects.build())
+        .thenApply(Answer::getAppliedEffects)
         .thenCompose(
             answer -> {
+              query.setSequence(answer.getResourceSequence());
               if (answer.getIsRepaired()) {
                 // A repair has no commands, since a consumer may have run those of the lost part.
                 return CompletableFuture.completedFuture(

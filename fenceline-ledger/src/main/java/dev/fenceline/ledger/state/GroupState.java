@@ -222,7 +222,7 @@ public final class GroupState implements AutoCloseable {
   /** A resource applies branches in commit order, so its last commit tells what is delivered. */
   public boolean isUndelivered(CommandQuery query) {
     var commit = new CommitPosition(query.getCommitTimestamp(), query.getDecision());
-    return !recoveries.mayBeSkipped(query)
+    return !mayBeSkipped(query)
         && resources.getResource(query.getResource()).getLastCommit().compareTo(commit) < 0;
   }
 
@@ -236,17 +236,11 @@ public final class GroupState implements AutoCloseable {
     CommandState state;
     if (!matches.isEmpty()) {
       state = CommandState.COMMAND_REFUSED;
-    } else if (recoveries.mayBeSkipped(query)) {
+    } else if (mayBeSkipped(query)) {
       state = CommandState.COMMAND_UNKNOWN;
     } else if (isUndelivered(query)) {
-      UnverifiedRestore restore = status.getUnverifiedRestore();
-      RestoredCommits uncertain =
-          recoveries.getPolicy(restore) == Recoveries.CommandPolicy.EXECUTE
-              ? RestoredCommits.ofEarlierSkip(restore)
-              : RestoredCommits.ofRestore(restore);
-      boolean isUnverified = uncertain.mayContainCommit(query.getDecision(), commit.timestamp());
       state =
-          recoveries.isSkippingCommands() || isUnverified
+          recoveries.isSkippingCommands() || mayBeRestored(query)
               ? CommandState.COMMAND_UNKNOWN
               : CommandState.COMMAND_PENDING;
     } else if (commit.timestamp() <= evictedRefusalTimestamp) {
@@ -255,6 +249,22 @@ public final class GroupState implements AutoCloseable {
       state = CommandState.COMMAND_EXECUTED;
     }
     return CommandAnswer.newBuilder().setState(state).addAllRefusals(matches).build();
+  }
+
+  /** A command that waited behind a reservation runs after a skip, whatever its timestamp. */
+  private boolean mayBeSkipped(CommandQuery query) {
+    boolean followsSkips = recoveries.followsEverySkip(query.getSequence());
+    return recoveries.mayBeSkipped(query) && (!followsSkips || mayBeRestored(query));
+  }
+
+  /** Returns whether a restore makes the shard skip the command, or ask about it. */
+  private boolean mayBeRestored(CommandQuery query) {
+    UnverifiedRestore restore = status.getUnverifiedRestore();
+    RestoredCommits uncertain =
+        recoveries.getPolicy(restore) == Recoveries.CommandPolicy.EXECUTE
+            ? RestoredCommits.ofEarlierSkip(restore)
+            : RestoredCommits.ofRestore(restore);
+    return uncertain.mayContainCommit(query.getDecision(), query.getCommitTimestamp());
   }
 
   /**

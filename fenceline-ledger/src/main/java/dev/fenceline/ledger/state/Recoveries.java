@@ -136,6 +136,13 @@ public final class Recoveries {
                     || recovery.getSkippedFingerprintsList().contains(fingerprint));
   }
 
+  /** Returns whether the block {@code sequence} follows the last block of every skip. */
+  boolean followsEverySkip(long sequence) {
+    return recoveries.stream()
+        .noneMatch(
+            recovery -> recovery.getSkipsCommands() && sequence <= recovery.getThroughSequence());
+  }
+
   void addRecovery(LedgerRecovery recovery) {
     recoveries.add(recovery.toBuilder());
   }
