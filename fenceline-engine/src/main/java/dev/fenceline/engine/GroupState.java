@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.ExpiringRecords;
@@ -213,6 +214,7 @@ final class GroupState {
     if (groupConfig == null || change.getGeneration() != groupConfig.getGeneration() + 1) {
       return;
     }
+    updateShardHold(change.getMember());
     boolean isOwnReplacement =
         Principal.decode(change.getMember().getPrincipal()).isReplicaOf(group)
             && !change.getMember().getRetiredPublicKey().isEmpty();
@@ -223,6 +225,21 @@ final class GroupState {
                 isOwnReplacement ? sequence : groupConfig.getReplacementSequence())
             .build());
     recordPin(epoch);
+  }
+
+  /** A new shard has acknowledged nothing, so it takes over the hold. */
+  private void updateShardHold(MemberChange change) {
+    Principal member = Principal.decode(change.getPrincipal());
+    if (member.role() != Principal.Role.CONSUMER) {
+      return;
+    }
+    boolean wasConsumer = authorizer.listConsumers().contains(member.index());
+    boolean isConsumer = change.getEntry().getGroupsList().contains(group);
+    if (wasConsumer && !isConsumer && change.getHoldsUndeliveredBlocks()) {
+      retention.startShardHold(member.index());
+    } else if (!wasConsumer && isConsumer && change.getEntry().getPort() != 0) {
+      retention.endShardHold();
+    }
   }
 
   /** Records the last receipt if a block of {@code blockEpoch} is the first under a new key. */

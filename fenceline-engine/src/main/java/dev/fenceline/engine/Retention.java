@@ -1,5 +1,7 @@
 package dev.fenceline.engine;
 
+import org.jspecify.annotations.Nullable;
+import dev.fenceline.protocol.wire.ShardHold;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 final class Retention {
   private static final int MARKS_PER_RETENTION = 64;
   private static final int TIME_REPORTS_PER_RETENTION = 64;
+  private static final long MIN_SHARD_HOLD_SECONDS = 3600;
 
   /**
    * The retention time is at most the retention divided by this behind the confirmed time. That
@@ -48,6 +51,7 @@ final class Retention {
   private final long retentionSeconds;
   private final long forwardJumpMs;
   private final TreeMap<Integer, Long> acknowledgedSequences = new TreeMap<>();
+  private @Nullable ShardHold shardHold;
   private final TreeMap<Integer, UnsettledDates> unsettledDates = new TreeMap<>();
 
   /** Samples of the time at blocks that are not pruned, in ascending order. */
@@ -100,6 +104,7 @@ final class Retention {
     contradictedTimeMs = state.getContradictedTimeMs();
     marks = new ArrayDeque<>(state.getMarksList());
     state.getParticipantsList().forEach(dates -> unsettledDates.put(dates.getGroup(), dates));
+    shardHold = state.hasShardHold() ? state.getShardHold() : null;
     setConsumers(consumers);
     for (ConsumerPosition position : state.getConsumersList()) {
       acknowledgedSequences.replace(position.getConsumer(), position.getAcknowledgedSequence());
@@ -284,6 +289,32 @@ final class Retention {
     return pausedAtSequence;
   }
 
+  /** Keeps the blocks that a leaving {@code shard} has not acknowledged, for the next shard. */
+  void startShardHold(int shard) {
+    shardHold =
+        ShardHold.newBuilder()
+            .setAcknowledgedSequence(
+                Math.min(acknowledgedSequences.getOrDefault(shard, 0L), getHeldSequence()))
+            .setEndMs(
+                getRetentionTimeMs() + Math.max(retentionSeconds, MIN_SHARD_HOLD_SECONDS) * 1000)
+            .build();
+  }
+
+  void endShardHold() {
+    shardHold = null;
+  }
+
+  private long getHeldSequence() {
+    return shardHold != null && getRetentionTimeMs() < shardHold.getEndMs()
+        ? shardHold.getAcknowledgedSequence()
+        : Long.MAX_VALUE;
+  }
+
+  /** Requires a consumer. */
+  private long getAcknowledgedSequence() {
+    return Math.min(Collections.min(acknowledgedSequences.values()), getHeldSequence());
+  }
+
   void recordAcknowledgement(int consumer, long sequence) {
     acknowledgedSequences.merge(consumer, sequence, Math::max);
   }
@@ -341,6 +372,9 @@ final class Retention {
 
   RetentionState captureState(ExecutionRules rules) {
     RetentionState.Builder state = RetentionState.newBuilder();
+    if (shardHold != null) {
+      state.setShardHold(shardHold);
+    }
     if (rules.followsMeasuredTime()) {
       state
           .setConfirmedTime(confirmedTime.captureState())
@@ -378,7 +412,7 @@ final class Retention {
   }
 
   private void pruneBlocks(Checkpoint checkpoint, long limitSeconds) {
-    long acknowledgedSequence = Collections.min(acknowledgedSequences.values());
+    long acknowledgedSequence = getAcknowledgedSequence();
     long fromSequence = prunedSequence + 1;
     while (!marks.isEmpty()
         && marks.getFirst().getSequence() <= acknowledgedSequence
@@ -424,7 +458,7 @@ final class Retention {
     long dateFloor = 0;
     for (RetentionMark mark : marks) {
       if (acknowledgedSequences.isEmpty()
-          || mark.getSequence() > Collections.min(acknowledgedSequences.values())) {
+          || mark.getSequence() > getAcknowledgedSequence()) {
         break;
       }
       dateFloor = computeDateFloor(getRetentionTimeMs(mark));

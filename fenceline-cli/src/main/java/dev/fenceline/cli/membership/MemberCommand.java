@@ -86,6 +86,7 @@ public final class MemberCommand {
 
   @Command(name = "edit", description = "Change a member's grants, groups or address.")
   static final class Edit extends MemberChangeCommand {
+    @Mixin ShardHoldOption shardHold;
     @Mixin AddressOptions address;
     @Mixin AccessOptions access;
 
@@ -98,7 +99,7 @@ public final class MemberCommand {
       checkSingleShard(config, edited);
       // An unchanged entry is published too: the file may have an edit that no group has applied.
       session.publishChange(
-          MembershipChanges.createMemberChange(config, getMember(), edited), null);
+          shardHold.applyTo(config, MembershipChanges.createMemberChange(config, getMember(), edited)), null);
     }
   }
 
@@ -106,6 +107,8 @@ public final class MemberCommand {
       name = "revoke",
       description = "Remove a coordinator or a consumer. Its key is never accepted again.")
   static final class Revoke extends MemberChangeCommand {
+    @Mixin ShardHoldOption shardHold;
+
     @Override
     void publishChanges(OperatorSession session) throws IOException {
       if (!session.getConfig().members().containsKey(getMember())) {
@@ -114,7 +117,7 @@ public final class MemberCommand {
                 + " is not a member. If its entry was deleted by hand, restore it in this directory, so that its key can be retired");
       }
       session.publishChange(
-          MembershipChanges.createMemberChange(session.getConfig(), getMember(), null), null);
+          shardHold.applyTo(session.getConfig(), MembershipChanges.createMemberChange(session.getConfig(), getMember(), null)), null);
     }
   }
 

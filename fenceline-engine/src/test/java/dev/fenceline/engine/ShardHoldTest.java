@@ -1,0 +1,110 @@
+package dev.fenceline.engine;
+
+import dev.fenceline.protocol.config.ClusterConfig;
+import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReceiptPin;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.ResumePruningRequest;
+import dev.fenceline.protocol.wire.SignedChange;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static dev.fenceline.engine.TestCluster.postLine;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Group 1 loses a shard that has acknowledged nothing, while its other consumer is current. */
+class ShardHoldTest {
+  private final TestCluster cluster =
+      new TestCluster(
+          Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L, Setting.RETENTION_SECONDS, 60L), 1);
+  private final TestGroup group = cluster.getGroup(1);
+  private ClusterConfig config = cluster.config;
+
+  @Test
+  void keepsTheUndeliveredBlocksUntilTheNextShardAcknowledgesThem() {
+    removeShard(true);
+    assertThat(readPrunedSequenceAfter(10)).isZero();
+
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change
+        .getMemberBuilder()
+        .setPrincipal(Principal.ofConsumer(0).encode())
+        .getEntryBuilder()
+        .setPort(1)
+        .addGroups(1);
+    applyChange(change);
+    assertThat(readPrunedSequenceAfter(1)).isZero();
+    group.acknowledgeBlocks(0);
+    assertThat(readPrunedSequenceAfter(1)).isPositive();
+  }
+
+  @Test
+  void endsTheHoldAfterAnHourWithoutAShard() {
+    removeShard(true);
+    assertThat(readPrunedSequenceAfter(55)).isZero();
+    assertThat(readPrunedSequenceAfter(10)).isPositive();
+  }
+
+  @Test
+  void prunesAtOnceWithoutAHold() {
+    removeShard(false);
+    assertThat(readPrunedSequenceAfter(10)).isPositive();
+  }
+
+  private void removeShard(boolean holdsBlocks) {
+    group.executeBlock(List.of());
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change
+        .getMemberBuilder()
+        .setPrincipal(Principal.ofConsumer(0).encode())
+        .setHoldsUndeliveredBlocks(holdsBlocks);
+    applyChange(change);
+  }
+
+  private void applyChange(MembershipChange.Builder change) {
+    SignedChange signed =
+        MembershipChanges.signChange(config, new DigestKeyring(Principal.OPERATOR), change);
+    config = MembershipChanges.applyChanges(config, List.of(signed));
+    List<Request> requests = List.of(Request.newBuilder().setMembershipChange(signed).build());
+    var keyring = new DigestKeyring(Principal.ofReplica(1, 0));
+    group.executeBlock(
+        List.of(
+            ParsedBatch.parseBatch(
+                config, 1, Batches.signBatch(keyring, 1, requests, 0, null).batch())));
+  }
+
+  private long readPrunedSequenceAfter(int minuteCount) {
+    for (int minute = 0; minute < minuteCount; minute++) {
+      cluster.timeMs += 60_000;
+      group.acknowledgeBlocks(1);
+    }
+    return group.engine.getPrunedSequence();
+  }
+}
