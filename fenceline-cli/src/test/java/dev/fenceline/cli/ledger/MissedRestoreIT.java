@@ -45,6 +45,8 @@ final class MissedRestoreIT {
     cluster.startWithoutGateway();
     commitCommand("old");
     awaitRecord("delivery", "old");
+    cluster.stopMember(SHARD);
+    runCommand("backup", "--group=0", "--output", root.resolve("backup")).getOutput();
   }
 
   @AfterEach
@@ -55,7 +57,6 @@ final class MissedRestoreIT {
   @Test
   void runsNoCommandFromAnOldCopyUntilItsOutagesAreConfirmed() throws Exception {
     Path data = cluster.getDirectory().getDataDirectory(SHARD);
-    cluster.stopMember(SHARD);
     copyDirectory(data, root.resolve("copy"));
     cluster.start(List.of(SHARD));
     runCommand("external", "set-down", CRANE).getOutput();
@@ -74,7 +75,6 @@ final class MissedRestoreIT {
 
   @Test
   void appliesNoSkipOfASuspensionToTheOriginalHistory() throws Exception {
-    cluster.stopMember(SHARD);
     DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(SHARD));
     restoreGroup();
     recoverShard();
@@ -95,7 +95,6 @@ final class MissedRestoreIT {
   /** Keeps the data root as it was in {@code original}. */
   private void restoreGroup() throws Exception {
     Path backup = root.resolve("backup");
-    runCommand("backup", "--group=0", "--output", backup).getOutput();
     cluster.kill(replicas);
     copyDirectory(root.resolve("cluster/data"), root.resolve("original"));
     for (Principal replica : replicas) {
