@@ -79,6 +79,7 @@ class ShardHoldTest {
   }
 
   private void removeShard(boolean holdsBlocks) {
+    group.hasConfig = true;
     group.executeBlock(List.of());
     MembershipChange.Builder change = MembershipChange.newBuilder();
     change

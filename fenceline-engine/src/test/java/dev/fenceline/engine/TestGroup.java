@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.config.GroupConfigs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -88,6 +89,10 @@ final class TestGroup {
   List<StateMachine.OutboundResult> outboundResults = List.of();
   long epoch = 1;
   long restartEpoch;
+
+  /** Whether the first block has a configuration, which membership changes need. */
+  boolean hasConfig;
+
   long clockSkewMs;
   RulesVersion rules = RulesVersion.CURRENT;
 
@@ -160,7 +165,7 @@ final class TestGroup {
             ByteString.EMPTY,
             batches,
             parts,
-            null,
+            sequence == 1 && hasConfig ? GroupConfigs.createConfig(cluster.config, group) : null,
             rules,
             restartEpoch);
     List<Reply> replies = executeInput(block);
