@@ -1,6 +1,5 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.ExpiringRecords;
@@ -23,6 +22,7 @@ import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.GroupFence;
+import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;

@@ -108,7 +108,8 @@ final class Queries {
         case OUTCOME ->
             answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit(), rules));
         case APPLIED_EFFECTS ->
-            answer.setAppliedEffects(readApplied(reader, query.getAppliedEffects(), query.getAppliedResource()));
+            answer.setAppliedEffects(
+                readApplied(reader, query.getAppliedEffects(), query.getAppliedResource()));
         case RESOURCE_LIST -> {
           state.budget.addCost((long) Limits.MAX_PAGE_SIZE * BlockBudget.EFFECT_COST);
           answer
@@ -349,7 +350,9 @@ final class Queries {
         throw createPrunedRefusal(decision);
       }
       merged = merged == null ? applied : mergeApplied(merged, applied);
-      if (!resource.isEmpty() && applied.getOriginsCount() == 0 && appliesResource(applied, resource)) {
+      if (!resource.isEmpty()
+          && applied.getOriginsCount() == 0
+          && appliesResource(applied, resource)) {
         resourceSequence = Outbox.getSequence(location);
       }
     }

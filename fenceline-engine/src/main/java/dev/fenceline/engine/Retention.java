@@ -1,7 +1,5 @@
 package dev.fenceline.engine;
 
-import org.jspecify.annotations.Nullable;
-import dev.fenceline.protocol.wire.ShardHold;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
@@ -14,11 +12,13 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.RetentionMark;
 import dev.fenceline.protocol.wire.RetentionState;
+import dev.fenceline.protocol.wire.ShardHold;
 import dev.fenceline.protocol.wire.UnsettledDates;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which dates the group accepts, and which blocks and decisions it prunes. A block is
@@ -457,8 +457,7 @@ final class Retention {
   private long findAcknowledgedDateFloor() {
     long dateFloor = 0;
     for (RetentionMark mark : marks) {
-      if (acknowledgedSequences.isEmpty()
-          || mark.getSequence() > getAcknowledgedSequence()) {
+      if (acknowledgedSequences.isEmpty() || mark.getSequence() > getAcknowledgedSequence()) {
         break;
       }
       dateFloor = computeDateFloor(getRetentionTimeMs(mark));

@@ -1,43 +1,20 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.config.ClusterConfig;
-import com.google.protobuf.ByteString;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.fenceline.doubles.DigestKeyring;
-import dev.fenceline.engine.TestGroup.Reply;
-import dev.fenceline.engine.state.KeySpace;
-import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
-import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.wire.Answer;
-import dev.fenceline.protocol.wire.Attempt;
-import dev.fenceline.protocol.wire.DecisionKey;
-import dev.fenceline.protocol.wire.ErrorCode;
-import dev.fenceline.protocol.wire.HistoryAnswer;
-import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.MembershipChange;
-import dev.fenceline.protocol.wire.OutcomeKind;
-import dev.fenceline.protocol.wire.Query;
-import dev.fenceline.protocol.wire.ReceiptPin;
-import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
-import dev.fenceline.protocol.wire.ResumePruningRequest;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static dev.fenceline.engine.TestCluster.postLine;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Group 1 loses a shard that has acknowledged nothing, while its other consumer is current. */
 class ShardHoldTest {

@@ -451,7 +451,10 @@ final class RestoredCommandsTest {
   private CommandState readState(String resource, DecisionKey decision, long commitTimestamp)
       throws IOException {
     return readState(
-        CommandQuery.newBuilder().setResource(resource).setDecision(decision).setCommitTimestamp(commitTimestamp));
+        CommandQuery.newBuilder()
+            .setResource(resource)
+            .setDecision(decision)
+            .setCommitTimestamp(commitTimestamp));
   }
 
   private CommandState readState(CommandQuery.Builder query) throws IOException {

@@ -99,7 +99,9 @@ public final class MemberCommand {
       checkSingleShard(config, edited);
       // An unchanged entry is published too: the file may have an edit that no group has applied.
       session.publishChange(
-          shardHold.applyTo(config, MembershipChanges.createMemberChange(config, getMember(), edited)), null);
+          shardHold.applyTo(
+              config, MembershipChanges.createMemberChange(config, getMember(), edited)),
+          null);
     }
   }
 
@@ -117,7 +119,10 @@ public final class MemberCommand {
                 + " is not a member. If its entry was deleted by hand, restore it in this directory, so that its key can be retired");
       }
       session.publishChange(
-          shardHold.applyTo(session.getConfig(), MembershipChanges.createMemberChange(session.getConfig(), getMember(), null)), null);
+          shardHold.applyTo(
+              session.getConfig(),
+              MembershipChanges.createMemberChange(session.getConfig(), getMember(), null)),
+          null);
     }
   }
 

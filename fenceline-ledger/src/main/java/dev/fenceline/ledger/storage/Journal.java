@@ -108,7 +108,8 @@ public final class Journal implements Closeable {
     List<Long> listedKeys = new SnapshotFile(target).readSegmentKeys();
     scan.checkSingleJournal(firstKey, listedKeys);
     long missingKey = Segments.findLastMissingKey(scan.getSegments(), listedKeys);
-    for (Path file : scan.getSegments().subMap(missingKey, scan.getEndKey()).values()) {
+    long keptKey = Math.max(missingKey, Math.min(firstKey, scan.readRetainedKey()));
+    for (Path file : scan.getSegments().subMap(keptKey, scan.getEndKey()).values()) {
       Files.createLink(target.resolve(file.getFileName()), file);
     }
     Path lastFile = Segments.getFile(target, scan.getEndKey());

@@ -1,11 +1,12 @@
 package dev.fenceline.ledger.storage;
 
-import java.util.List;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,10 +82,14 @@ final class JournalScan {
    * @param listedKeys the segments that the snapshot names, or none
    */
   void checkSingleJournal(long firstKey, List<Long> listedKeys) throws IOException {
-    long markerKey = readMarkerKey();
+    long markerKey = findMarker().map(SyncMarker::segmentKey).orElse(Long.MAX_VALUE);
     for (long key : segments.keySet()) {
       Long nextKey = segments.higherKey(key);
-      boolean isUnlisted = key < firstKey && !listedKeys.isEmpty() && key > listedKeys.getFirst() && !listedKeys.contains(key);
+      boolean isUnlisted =
+          key < firstKey
+              && !listedKeys.isEmpty()
+              && key > listedKeys.getFirst()
+              && !listedKeys.contains(key);
       // A segment starts only once the marker is in the previous one.
       if (isUnlisted
           || (nextKey != null
@@ -97,13 +102,19 @@ final class JournalScan {
     }
   }
 
-  private long readMarkerKey() {
+  /**
+   * Returns the oldest segment's key, or 0. Older files are past retention, or another journal's.
+   */
+  long readRetainedKey() {
+    return findMarker().map(SyncMarker::firstKey).filter(key -> key != Long.MAX_VALUE).orElse(0L);
+  }
+
+  private Optional<SyncMarker> findMarker() {
     try {
-      SyncMarker marker = SyncMarker.readMarker(directory);
-      return marker == null ? Long.MAX_VALUE : marker.segmentKey();
+      return Optional.ofNullable(SyncMarker.readMarker(directory));
     } catch (IOException _) {
       // checkComplete reports it.
-      return Long.MAX_VALUE;
+      return Optional.empty();
     }
   }
 
