@@ -40,7 +40,7 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--profile",
       paramLabel = "NAME",
       description =
-          "Run and count only the seeds of one profile: general, durability, catch_up or contention.")
+          "Run and count only the seeds of one profile: general, durability, catch_up, contention or restore.")
   @Nullable SwarmProfile profile;
 
   @Option(

@@ -185,30 +185,13 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
 
   @Override
   public Page readPage(int group, long afterSequence) throws IOException {
-    CompletableFuture<Page> page = new CompletableFuture<>();
-    StreamListener listener =
-        new StreamListener() {
-          @Override
-          public void onBlocks(List<StreamBlock> blocks, StreamPosition position) {
-            page.complete(new Page(blocks, position.sequence()));
-          }
-
-          @Override
-          public void onFailure(DeliveryException failure) {
-            long prunedSequence = failure.getResumePosition().map(Position::getSequence).orElse(0L);
-            if (prunedSequence > afterSequence) {
-              page.complete(new Page(List.of(), prunedSequence));
-            } else {
-              page.completeExceptionally(failure);
-            }
-          }
-        };
+    PageListener listener = new PageListener(afterSequence);
     GroupStream stream =
         node.call(
             () -> consumer.subscribe(group, StreamPosition.afterSequence(afterSequence), listener));
     try {
       return awaitResult(
-              page.thenApply(Optional::of)
+              listener.getPage().thenApply(Optional::of)
                   .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
           .orElseThrow(
               () ->

@@ -78,6 +78,14 @@ public final class FaultyReplica implements Endpoint {
     return primary;
   }
 
+  /** See {@link Replica#setRestartEpoch}. */
+  public void setRestartEpoch(long restartEpoch) {
+    primary.setRestartEpoch(restartEpoch);
+    if (twin != null) {
+      twin.setRestartEpoch(restartEpoch);
+    }
+  }
+
   public void start() {
     primary.start();
     if (twin != null) {

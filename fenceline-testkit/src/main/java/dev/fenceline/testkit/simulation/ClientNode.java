@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation;
 
+import java.util.function.BiFunction;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
@@ -31,6 +32,7 @@ public final class ClientNode extends Node {
   private @Nullable FencelineClient client;
   private ClientOptions options;
   private int startCount;
+  private BiFunction<Environment, Endpoint, Endpoint> wrapEndpoint = (_, endpoint) -> endpoint;
 
   ClientNode(SimulatedCluster cluster, Principal principal) {
     super(cluster, principal);
@@ -54,7 +56,12 @@ public final class ClientNode extends Node {
     }
     ClientEndpoint endpoint = ClientEndpoint.create(environment, options);
     client = endpoint;
-    return endpoint;
+    return wrapEndpoint.apply(environment, endpoint);
+  }
+
+  /** From the next start on, passes the network events to the result of {@code wrapper}. */
+  void setEndpointWrapper(BiFunction<Environment, Endpoint, Endpoint> wrapper) {
+    wrapEndpoint = wrapper;
   }
 
   public boolean isFaulty() {

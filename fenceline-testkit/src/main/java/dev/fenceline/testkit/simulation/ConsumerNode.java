@@ -1,5 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
+import java.util.function.Consumer;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
@@ -17,13 +19,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A consumer of every group. It stores its positions atomically with what it processes. */
 public final class ConsumerNode extends Node {
+  private static final long RETRY_INTERVAL_NANOS = 200_000_000;
+
   private final Position[] positions;
   private @Nullable EffectConsumer effects;
+  private @Nullable Consumer<Delivery> restoreAwareHandler;
 
   ConsumerNode(SimulatedCluster cluster, Principal principal) {
     super(cluster, principal);
     positions = new Position[cluster.getPlan().groupCount()];
     Arrays.setAll(positions, Position::createStart);
+  }
+
+  /** Replaces the monitor's check of each delivery, and retries while a group is suspended. */
+  void followRestores(Consumer<Delivery> handler) {
+    restoreAwareHandler = handler;
+  }
+
+  Position getPosition(int group) {
+    return positions[group];
   }
 
   public long getSequence(int group) {
@@ -44,27 +58,39 @@ public final class ConsumerNode extends Node {
             fork -> cluster.recordAlarm(getPrincipal(), fork.evidence()),
             () -> {});
     effects = consumer;
-    for (Position position : positions) {
-      var _ =
-          consumer
-              .subscribe(position, delivery -> handleDelivery(consumer, delivery))
-              .getTermination()
-              .exceptionally(
-                  failure -> {
-                    environment.scheduler().execute(() -> reportFailure(failure));
-                    return null;
-                  });
+    for (int group = 0; group < positions.length; group++) {
+      subscribeToGroup(consumer, environment.scheduler(), group);
     }
     return consumer.getStreams();
   }
 
+  private void subscribeToGroup(EffectConsumer consumer, Scheduler scheduler, int group) {
+    var _ =
+        consumer
+            .subscribe(positions[group], delivery -> handleDelivery(consumer, delivery))
+            .getTermination()
+            .exceptionally(
+                failure -> {
+                  if (restoreAwareHandler != null
+                      && failure.getCause() instanceof DeliveryException cause
+                      && cause.getCode() == DeliveryException.Code.RESTORE_PENDING) {
+                    scheduler.schedule(RETRY_INTERVAL_NANOS, () -> subscribeToGroup(consumer, scheduler, group));
+                  } else {
+                    scheduler.execute(() -> reportFailure(failure));
+                  }
+                  return null;
+                });
+  }
+
   private void handleDelivery(EffectConsumer consumer, Delivery delivery) {
     int group = delivery.position().getGroup();
-    long sequence = getSequence(group);
-    for (DeliveredBlock block : delivery.blocks()) {
-      cluster
-          .getMonitor()
-          .observeDelivery(getPrincipal(), sequence++, ((VerifiedBlock) block).block());
+    if (restoreAwareHandler != null) {
+      restoreAwareHandler.accept(delivery);
+    } else {
+      long sequence = getSequence(group);
+      for (DeliveredBlock block : delivery.blocks()) {
+        cluster.getMonitor().observeDelivery(getPrincipal(), sequence++, ((VerifiedBlock) block).block());
+      }
     }
     positions[group] = delivery.position();
     consumer.acknowledge(delivery.position());

@@ -108,7 +108,7 @@ public final class MembershipOperator {
               replica,
               createRotatedMember(replica),
               readStatuses(replica.group()),
-              SimulatedProcess.START_WALL_CLOCK_MS);
+              cluster.getTrueTimeMillis());
     } catch (ConfigException _) {
       return false;
     }
@@ -125,7 +125,7 @@ public final class MembershipOperator {
     return pin.isPresent();
   }
 
-  private Map<Integer, ReplicaStatus> readStatuses(int group) {
+  Map<Integer, ReplicaStatus> readStatuses(int group) {
     return cluster.listReplicas(group).stream()
         .filter(replica -> replica.isRunning() && !replica.getProcess().isPaused())
         .collect(

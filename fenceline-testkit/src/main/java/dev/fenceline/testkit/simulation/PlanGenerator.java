@@ -31,6 +31,7 @@ final class PlanGenerator {
         switch (profile) {
           case GENERAL -> sampler.selectOne(1, 1, 2, 2, 2, 3);
           case DURABILITY, CATCH_UP -> 1;
+          case RESTORE -> sampler.selectOne(1, 2, 2, 3, 3, 3);
           case CONTENTION -> sampler.selectOne(2, 2, 2, 3);
         };
     generator.drawSettings();
@@ -48,7 +49,7 @@ final class PlanGenerator {
         network,
         sampler.selectOne(200_000, 2_000_000, 8_000_000),
         generator.drawLiars(groupCount),
-        sampler.drawPercent(25)
+        profile != SwarmProfile.RESTORE && sampler.drawPercent(25)
             ? sampler.selectSubset(List.of(FaultyCoordinator.Behavior.values()), 3)
             : Set.of());
   }
@@ -81,7 +82,7 @@ final class PlanGenerator {
     if (sampler.drawPercent(10)) {
       settings.put(Setting.RESERVATION_QUOTA_BYTES, 4_096L);
     }
-    if (sampler.drawPercent(20)) {
+    if (profile != SwarmProfile.RESTORE && sampler.drawPercent(20)) {
       settings.put(Setting.RETENTION_SECONDS, (long) sampler.selectOne(2, 4));
       settings.put(Setting.DATE_GRANULARITY_SECONDS, 1L);
       settings.put(Setting.MAX_ATTEMPT_LIFETIME_MS, 3_000L);

@@ -1,5 +1,8 @@
 package dev.fenceline.testkit.simulation;
 
+import dev.fenceline.server.storage.backup.Backups;
+import java.util.List;
+import dev.fenceline.protocol.wire.LogRecord;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Endpoint;
@@ -39,6 +42,7 @@ public final class ReplicaNode extends Node {
   private @Nullable FaultyBehavior behavior;
   private long extraSyncNanos;
   private long highestEpoch;
+  private long restartEpoch;
 
   /** While a rollback of the disk counts as a fault, the highest epoch before it; otherwise -1. */
   private long rolledBackEpoch = -1;
@@ -78,6 +82,7 @@ public final class ReplicaNode extends Node {
     if (behavior == null) {
       replica = new Replica(environment, log, monitoredStore, new Observer());
       Endpoint endpoint = random.nextBoolean() ? enableThreads(replica) : replica;
+      replica.setRestartEpoch(restartEpoch);
       replica.start();
       return endpoint;
     }
@@ -90,6 +95,7 @@ public final class ReplicaNode extends Node {
             behavior,
             cluster.getArchive(getPrincipal().group()));
     replica = faulty.getPrimary();
+    faulty.setRestartEpoch(restartEpoch);
     faulty.start();
     return faulty;
   }
@@ -167,6 +173,17 @@ public final class ReplicaNode extends Node {
     log = new SimulatedLog(this::drawSyncNanos);
     log.setMayHaveLostRecords(true);
     store = null;
+    restartEpoch = 0;
+  }
+
+  /** Stops the replica and fills its disk as {@code restore --restart-group} does. */
+  void restoreBackup(List<LogRecord> records, MemoryStateStore state, long newRestartEpoch) {
+    cutPower();
+    log = new SimulatedLog(this::drawSyncNanos);
+    records.forEach(log::append);
+    log.append(Backups.createRestartRecord(newRestartEpoch));
+    store = state;
+    restartEpoch = newRestartEpoch;
   }
 
   /** Stops the replica and deletes its database. It keeps its log. */

@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation;
 
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
@@ -107,6 +108,11 @@ public final class SimulatedCluster {
 
   public EventQueue getQueue() {
     return queue;
+  }
+
+  /** Returns the Unix time of a clock without an offset. */
+  long getTrueTimeMillis() {
+    return SimulatedProcess.START_WALL_CLOCK_MS + queue.getNowNanos() / 1_000_000;
   }
 
   public Trace getTrace() {
@@ -267,7 +273,7 @@ public final class SimulatedCluster {
     return hasRun;
   }
 
-  private void reportViolation(Violations.Invariant invariant, String message) {
+  void reportViolation(Violations.Invariant invariant, String message) {
     monitor.getViolations().report(invariant, message);
     monitor.getViolations().throwFirst();
   }
@@ -276,6 +282,17 @@ public final class SimulatedCluster {
   public @Nullable String findUnsettledNode() {
     for (int group = 0; group < plan.groupCount(); group++) {
       long headSequence = monitor.getState().getChain(group).size();
+String replica = findUnsettledReplica(group, headSequence);
+if (replica != null) {return replica;}
+      if (consumer.getSequence(group) != headSequence) {
+        return "the consumer of group=%d is at sequence=%d of %d"
+            .formatted(group, consumer.getSequence(group), headSequence);
+      }
+    }
+    return monitor.getState().findUnappliedEffect();
+  }
+
+  @Nullable String findUnsettledReplica(int group, long headSequence) {
       for (ReplicaNode replica : listHonestReplicas(group)) {
         ReplicaStatus status =
             replica.isRunning() ? replica.getStatus() : ReplicaStatus.getDefaultInstance();
@@ -296,11 +313,5 @@ public final class SimulatedCluster {
               .formatted(replica.getPrincipal(), status.getMissingHistoryBlockCount());
         }
       }
-      if (consumer.getSequence(group) != headSequence) {
-        return "the consumer of group=%d is at sequence=%d of %d"
-            .formatted(group, consumer.getSequence(group), headSequence);
-      }
-    }
-    return monitor.getState().findUnappliedEffect();
-  }
+return null;}
 }

@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation;
 
+import java.util.function.Supplier;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RulesVersion;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One seed: a cluster under a workload and faults, then the repair and a demand for progress. */
 public final class Simulation {
   /** The simulated time that each step of the recovery may take. Liars keep lying meanwhile. */
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
   /**
    * The result of one seed.
@@ -66,18 +67,22 @@ public final class Simulation {
 
   /** Runs one seed on the calling thread. {@code traceOutput} receives a line for each event. */
   public static Report runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    if (SwarmProfile.ofSeed(seed) == SwarmProfile.RESTORE) {
+      RestoreSimulation restores = new RestoreSimulation(seed, traceOutput);
+      return runAndReport(seed, restores.getCluster(), restores::runRounds, restores::countEvents);
+    }
     Simulation simulation = new Simulation(seed, traceOutput);
-    Violations violations = simulation.cluster.getMonitor().getViolations();
+    return runAndReport(seed, simulation.cluster, simulation::runPhases, simulation::countEvents);
+  }
+
+  private static Report runAndReport(long seed, SimulatedCluster cluster, Runnable run, Supplier<Map<String, Long>> countEvents) {
+    Violations violations = cluster.getMonitor().getViolations();
     try {
-      simulation.runPhases();
+      run.run();
     } catch (RuntimeException exception) {
       violations.reportException(exception);
     }
-    return new Report(
-        seed,
-        violations.getFirst(),
-        simulation.cluster.getTrace().getFingerprint(),
-        simulation.countEvents());
+    return new Report(seed, violations.getFirst(), cluster.getTrace().getFingerprint(), countEvents.get());
   }
 
   private void scheduleChanges(long durationNanos) {

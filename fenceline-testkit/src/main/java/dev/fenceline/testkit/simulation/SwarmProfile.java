@@ -47,7 +47,12 @@ public enum SwarmProfile {
   /** Cross-group decisions that block each other, with calls that time out and are repeated. */
   CONTENTION(
       List.of(Fault.PAUSE, Fault.SLOW_LINKS, Fault.SLOW_DISK, Fault.HANDOVER, Fault.CLIENT_CRASH),
-      List.of(Behavior.FALSE_HINTS, Behavior.REPLAY, Behavior.CLAIM_EFFECTS));
+      List.of(Behavior.FALSE_HINTS, Behavior.REPLAY, Behavior.CLAIM_EFFECTS)),
+
+  /** Groups that restart from backups. See {@link RestoreSimulation}. */
+  RESTORE(
+      List.of(Fault.KILL, Fault.GROUP_POWER_LOSS, Fault.PAUSE, Fault.PARTIAL_PARTITION, Fault.SLOW_LINKS, Fault.FRAME_LOSS, Fault.WIPED_DISK, Fault.HANDOVER, Fault.CLIENT_CRASH),
+      List.of(Behavior.values()));
 
   private final List<Fault> faults;
   private final List<Behavior> behaviors;
@@ -58,7 +63,10 @@ public enum SwarmProfile {
   }
 
   public static SwarmProfile ofSeed(long seed) {
-    return seed % 2 == 0 ? GENERAL : values()[1 + Math.floorMod(seed / 2, values().length - 1)];
+    if (seed % 2 == 0) {
+      return seed % 20 == 4 ? RESTORE : GENERAL;
+    }
+    return List.of(DURABILITY, CATCH_UP, CONTENTION).get(Math.floorMod(seed / 2, 3));
   }
 
   Set<Fault> drawFaults(RandomSampler sampler) {
@@ -68,7 +76,7 @@ public enum SwarmProfile {
   }
 
   Set<Behavior> drawBehaviors(RandomSampler sampler) {
-    if (this != GENERAL) {
+    if (this != GENERAL && this != RESTORE) {
       return sampler.selectMajority(behaviors);
     }
     Set<Behavior> drawn = sampler.selectSubset(behaviors, 3);

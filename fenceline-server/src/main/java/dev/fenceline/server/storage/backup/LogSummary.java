@@ -45,7 +45,7 @@ public record LogSummary(long epoch, BlockId certified, BlockId committed) {
     return BY_RANK.compare(block, committed) > 0;
   }
 
-  static LogRecord parseRecord(ByteString bytes) {
+  public static LogRecord parseRecord(ByteString bytes) {
     try {
       return LogRecord.parseFrom(bytes);
     } catch (InvalidProtocolBufferException exception) {

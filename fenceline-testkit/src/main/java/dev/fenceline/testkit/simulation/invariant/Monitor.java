@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation.invariant;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.engine.StoredHistory;
@@ -34,6 +35,7 @@ public final class Monitor {
   private final VoteMonitor votes;
   private final ReasonMonitor reasons;
   private final Map<CheckpointId, List<byte[]>> checkpointRows = new HashMap<>();
+  private @Nullable RestoreOracle restoreOracle;
   private int snapshotCount;
   private int prunedCheckpointCount;
   private long replicaReadCount;
@@ -49,6 +51,16 @@ public final class Monitor {
 
   public Violations getViolations() {
     return violations;
+  }
+
+  /** Replaces the checks of votes and results, which assume that no committed block is lost. */
+  public void setRestoreOracle(RestoreOracle oracle) {
+    restoreOracle = oracle;
+  }
+
+  /** A restored group uses its sequences again. */
+  public void forgetCheckpoints(int group) {
+    checkpointRows.keySet().removeIf(checkpoint -> checkpoint.group() == group);
   }
 
   public CommittedState getState() {
@@ -112,7 +124,7 @@ public final class Monitor {
 
   public void observeStatement(SignatureRegistry.Statement statement) {
     try {
-      votes.observeStatement(statement);
+      if (restoreOracle == null) {votes.observeStatement(statement);}
     } catch (InvalidProtocolBufferException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -122,6 +134,10 @@ public final class Monitor {
   public Receipt observeBlock(Principal replica, BlockResults block) {
     try {
       Receipt receipt = Receipt.parseFrom(block.getReceipt());
+      if (restoreOracle != null) {
+        restoreOracle.observeBlock(replica, receipt, block);
+        return receipt;
+      }
       state.observeBlock(replica, receipt, block);
       reasons.observeBlock(receipt, block);
       votes.observeCertifiableReceipt(replica.group(), receipt.getSequence(), block.getReceipt());
@@ -145,11 +161,12 @@ public final class Monitor {
     // A memory store allows one scan across key spaces.
     reader.scan(new byte[0], new byte[] {StateReader.OUTBOX_SPACE}, addRow);
     // The committed chain stands in for the results that the replica declares missing.
+    List<BlockResults> chain = restoreOracle == null ? state.getChain(replica.group()) : restoreOracle.getChain(replica.group());
     long boundary = StoredHistory.readBoundary(reader);
     for (long missing = retainedSequence; missing < boundary; missing++) {
       addRow.visitRow(
           StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, missing),
-          state.getChain(replica.group()).get((int) missing - 1).toByteArray());
+          chain.get((int) missing - 1).toByteArray());
     }
     reader.scan(
         StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, boundary),

@@ -39,6 +39,12 @@ public final class Violations {
     REASON_CODES,
     /** P5 and P6: an honest replica passes on only valid signatures. */
     EXPORTED_SIGNATURE,
+    /** After a restore, a decision keeps the outcome that any source had. */
+    KNOWN_OUTCOME,
+    /** After a restore, no effect applies or is delivered twice, even in a repair. */
+    AT_MOST_ONCE,
+    /** After a restore, each part of a commit is applied or named as missing. */
+    NAMED_LOSS,
     /** After the faults end, every request finishes and the replicas converge. */
     PROGRESS,
     /** The code under test threw an exception. */

@@ -1,0 +1,248 @@
+package dev.fenceline.testkit.simulation;
+
+import java.util.ArrayList;
+import dev.fenceline.protocol.wire.BlockResults;
+import java.util.function.BooleanSupplier;
+import dev.fenceline.protocol.config.ClusterConfig;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import dev.fenceline.server.storage.DurableFiles;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import dev.fenceline.protocol.config.MembershipChanges;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
+import java.util.Set;
+import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.io.UncheckedIOException;
+/** One seed in which groups repeatedly restart from backups, under a workload, faults and liars. */
+final class RestoreSimulation {
+  private final SimulatedCluster cluster;
+  private final RandomSampler sampler;
+  private final RestoreOracle oracle;
+  private final RestoreWorkload workload;
+  private final MembershipOperator membership;
+  private final RecoveryOperator operator;
+  private final List<Integer> groups;
+  private final List<SimulatedBackups> backups = new ArrayList<>();
+  private final Map<String, Long> counts = new TreeMap<>();
+
+  RestoreSimulation(long seed, @Nullable Consumer<String> traceOutput) {
+    SplittableRandom random = new SplittableRandom(seed);
+    sampler = new RandomSampler(random.split());
+    ClusterPlan plan = PlanGenerator.drawPlan(sampler, SwarmProfile.RESTORE).withInitialVersion(sampler.drawPercent(25) ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
+    cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
+    cluster.getTrace().recordEvent(() -> SwarmProfile.RESTORE + " " + plan);
+    oracle = new RestoreOracle(cluster.getConfig(), cluster.getMonitor().getViolations());
+    cluster.getMonitor().setRestoreOracle(oracle);
+    workload = new RestoreWorkload(cluster, new RandomSampler(random.split()), oracle, this::countEvent);
+    membership = new MembershipOperator(cluster);
+    operator = new RecoveryOperator(cluster, oracle, workload, membership, this::countEvent);
+    groups = IntStream.range(0, plan.groupCount()).boxed().toList();
+    for (int group : groups) {
+      backups.add(new SimulatedBackups(cluster, sampler, oracle, group));
+    }
+  }
+
+  SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  void runRounds() {
+    try {
+      Path directory = Files.createTempDirectory("fenceline-simulation");
+      try {
+        runRounds(directory);
+      } finally {
+        DurableFiles.deleteRecursively(directory);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void runRounds(Path directory) {
+    declareLedgerShard();
+    backups.forEach(SimulatedBackups::createBackup);
+    for (int remaining = sampler.selectOne(1, 2, 2, 3); remaining > 0; remaining--) {
+      if (sampler.drawPercent(15)) {
+        replaceKey();
+      }
+      runWorkload();
+      if (sampler.drawPercent(10)) {
+        operator.loseExternalService();
+        countEvent("lost_external_services");
+      }
+      recoverGroups(directory);
+      if (sampler.drawPercent(50)) {
+        checkSettledState();
+      }
+    }
+    runWorkload();
+    repairParts(directory);
+    checkSettledState();
+  }
+
+  /** A consumer with a port is a shard, whose record an acceptance reads. */
+  private void declareLedgerShard() {
+    Principal consumer = cluster.getConsumer().getPrincipal();
+    ClusterConfig config = cluster.getConfig();
+    membership.submitChange(
+        MembershipChanges.createMemberChange(config, consumer, new ClusterConfig.Member(config.getPublicKey(consumer), "simulated", 1, 0, Set.of(), groups)));
+  }
+
+  private void replaceKey() {
+    // A replacement needs 5 other members that report themselves as active.
+    ReplicaNode replica = sampler.selectItem(cluster.listReplicas(sampler.selectItem(groups)).stream().filter(cluster::mayBecomeFaulty).toList());
+    CompletableFuture<Void> replacement = membership.replaceKey(replica, () -> false);
+    cluster.runUntil(Simulation.PROGRESS_TIMEOUT, "the key of " + replica.getPrincipal() + " is replaced", replacement::isDone);
+    countEvent("replaced_keys");
+  }
+
+  /** It ends with calls in progress, and often with a consumer that lags. */
+  private void runWorkload() {
+    long durationNanos = sampler.drawNanos(300, 1_500);
+    workload.scheduleOperations(sampler.selectOne(10, 20, 40), durationNanos);
+    Runnable repairFaults = scheduleFaults(durationNanos);
+    for (SimulatedBackups group : backups) {
+      for (int index = 0; index < 2; index++) {
+        cluster.getQueue().schedule(sampler.drawUniformNanos(durationNanos), group::createBackup);
+      }
+    }
+    if (sampler.drawPercent(70)) {
+      cluster.getQueue().schedule(sampler.drawPercent(30) ? 0 : sampler.drawUniformNanos(durationNanos), cluster.getConsumer()::kill);
+    }
+    SimulatedNetwork.FrameFilter filter = drawGroupIsolation(durationNanos);
+    cluster.getNetwork().addFilter(filter);
+    cluster.runFor(Duration.ofNanos(durationNanos));
+    cluster.getNetwork().removeFilter(filter);
+    repairFaults.run();
+  }
+
+  /** A group that hears no other group keeps its reservations, although their commits are certified. */
+  private SimulatedNetwork.FrameFilter drawGroupIsolation(long durationNanos) {
+    List<Integer> isolated = sampler.selectItems(groups, sampler.selectOne(0, 1, 1, 2));
+    long startNanos = cluster.getQueue().getNowNanos() + sampler.drawUniformNanos(durationNanos);
+    long endNanos = startNanos + sampler.drawUniformNanos(2 * durationNanos);
+    return (sender, receiver, _) ->
+        cluster.getQueue().getNowNanos() < startNanos
+            || cluster.getQueue().getNowNanos() > endNanos
+            || sender.role() != Principal.Role.REPLICA
+            || receiver.isReplicaOf(sender.group())
+            || isolated.stream().noneMatch(receiver::isReplicaOf);
+  }
+
+  /** Returns the action that ends the faults. */
+  private Runnable scheduleFaults(long durationNanos) {
+    FaultSchedule faults = new FaultSchedule(cluster, sampler, SwarmProfile.RESTORE);
+    if (sampler.drawPercent(40)) {
+      faults.scheduleFaults(durationNanos);
+    }
+    return () -> {
+      faults.repairFaults();
+      // The skews of successive schedules would add up to more than the clock tolerance.
+      cluster.listNodes().forEach(node -> node.getHost().moveClock(-node.getHost().getClockOffsetMs()));
+    };
+  }
+
+  private void recoverGroups(Path directory) {
+    Set<Integer> restored = new TreeSet<>(restartGroups());
+    if (sampler.drawPercent(15)) {
+      countEvent("restores_before_an_acceptance");
+      restored.addAll(restartGroups());
+    }
+    if (sampler.drawPercent(20)) {
+      operator.auditLoss(directory);
+    }
+    while (true) {
+      backups.forEach(SimulatedBackups::discardBackupsAboveCut);
+      if (runUnderLoad(() -> operator.acceptRestores(directory, restored))) {
+        break;
+      }
+      if (sampler.drawPercent(25)) {
+        countEvent("restores_during_an_acceptance");
+        restored.addAll(restartGroups());
+      }
+    }
+    if (sampler.drawPercent(40)) {
+      repairParts(directory);
+    }
+  }
+
+  private List<Integer> restartGroups() {
+    List<Integer> victims = sampler.selectItems(groups, sampler.selectOne(1, 1, 1, 2, 2, 3));
+    for (int group : victims) {
+      countEvent(backups.get(group).restartGroup() ? "restarts_from_survivors" : "restarts_with_loss");
+    }
+    if (cluster.getMembership().getConfig().getProtocolVersion() != ProtocolVersion.LATEST) {
+      countEvent("restores_before_the_upgrade");
+    }
+    cluster.runFor(Duration.ofNanos(sampler.drawNanos(50, 1_500)));
+    return victims;
+  }
+
+  private void repairParts(Path directory) {
+    boolean hasFinished;
+    do {
+      hasFinished = runUnderLoad(() -> operator.repairParts(directory));
+    } while (!hasFinished);
+  }
+
+  private boolean runUnderLoad(BooleanSupplier command) {
+    long durationNanos = sampler.drawNanos(200, 2_000);
+    workload.scheduleOperations(sampler.selectOne(0, 5, 10), durationNanos);
+    Runnable repairFaults = scheduleFaults(durationNanos);
+    boolean hasFinished = command.getAsBoolean();
+    repairFaults.run();
+    return hasFinished;
+  }
+
+  private void checkSettledState() {
+    // Every scheduled operation starts within this time.
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runUntil(Simulation.PROGRESS_TIMEOUT, "every call ends", workload::isIdle);
+    cluster.runUntilClear(Simulation.PROGRESS_TIMEOUT, this::findUnsettledNode);
+    // A replica's status omits the reservations that a block without a commit proof has ended.
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runUntilClear(Simulation.PROGRESS_TIMEOUT, this::findUnsettledNode);
+    oracle.checkSettledState(operator.hasExternalService());
+  }
+
+  private @Nullable String findUnsettledNode() {
+    for (int group : groups) {
+      List<BlockResults> chain = oracle.getChain(group);
+      String replica = cluster.findUnsettledReplica(group, chain.size());
+      if (replica != null) {
+        return replica;
+      }
+      Position position = cluster.getConsumer().getPosition(group);
+      if (operator.hasExternalService() && !position.equals(Position.parseReceipt(chain.getLast().getReceipt().toByteArray()))) {
+        return "the consumer is at %s, and its group at sequence=%d".formatted(position, chain.size());
+      }
+    }
+    return null;
+  }
+
+  private void countEvent(String name) {
+    counts.merge("restore." + name, 1L, Long::sum);
+  }
+
+  Map<String, Long> countEvents() {
+    counts.put("profile.restore", 1L);
+    counts.put("restore.pinned_outcomes", (long) oracle.getPinnedOutcomeCount());
+    counts.put("events", cluster.getQueue().getExecutedCount());
+    counts.put("simulated_ms", cluster.getQueue().getNowNanos() / 1_000_000);
+    return counts;
+  }
+}

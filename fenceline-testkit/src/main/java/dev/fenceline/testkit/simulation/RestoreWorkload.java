@@ -1,0 +1,186 @@
+package dev.fenceline.testkit.simulation;
+
+import java.util.ArrayList;
+import dev.fenceline.client.Branch;
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.Candidate;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.admin.receipt.CertificateSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.client.DecisionListener;
+import dev.fenceline.protocol.crypto.Digests;
+import java.time.Duration;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.client.FencelineClient;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.util.stream.Stream;
+/**
+ * Planners that commit, repeat, contest, abort and compensate decisions, and save their certificates
+ * and histories. No two effects are equal, so the oracle recognizes one under any decision.
+ */
+final class RestoreWorkload {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private record SavedBranch(DecisionKey decision, ByteString branchId, List<Effect> effects) {}
+
+  private record Submission(DecisionId id, List<Branch> branches) {}
+
+  /** What the operator passes to one command. */
+  static final class SavedFiles implements CertificateSource {
+    final List<Certificate> certificates;
+    private final List<SavedBranch> branches;
+
+    private SavedFiles(List<Certificate> certificates, List<SavedBranch> branches) {
+      this.certificates = certificates;
+      this.branches = branches;
+    }
+
+    @Override
+    public boolean isEmpty() {
+      return certificates.isEmpty() && branches.isEmpty();
+    }
+
+    @Override
+    public void visitCertificates(CertificateVisitor visitor) throws IOException {
+      for (Certificate certificate : certificates) {
+        visitor.visitCertificate("history", certificate);
+      }
+    }
+
+    @Override
+    public void visitBranches(BranchVisitor visitor) {
+      branches.forEach(saved -> visitor.visitBranch(saved.decision(), saved.branchId(), saved.effects()));
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final RandomSampler sampler;
+  private final RestoreOracle oracle;
+  private final Consumer<String> countEvent;
+  private final int resourcesPerKind;
+  private final int compensationPercent;
+  private final List<Submission> submissions = new ArrayList<>();
+  private final List<Certificate> certificates = new ArrayList<>();
+  private final List<SavedBranch> savedBranches = new ArrayList<>();
+  private final Map<CompletableFuture<?>, SimulatedProcess> calls = new LinkedHashMap<>();
+  private int effectCount;
+
+  RestoreWorkload(SimulatedCluster cluster, RandomSampler sampler, RestoreOracle oracle, Consumer<String> countEvent) {
+    this.cluster = cluster;
+    this.sampler = sampler;
+    this.oracle = oracle;
+    this.countEvent = countEvent;
+    resourcesPerKind = sampler.selectOne(1, 2, 4);
+    compensationPercent = sampler.selectOne(0, 10, 30);
+  }
+
+  void scheduleOperations(int count, long durationNanos) {
+    for (int index = 0; index < count; index++) {
+      cluster.getQueue().schedule(sampler.drawUniformNanos(durationNanos), this::startOperation);
+    }
+  }
+
+  /** Withholds none, some or all of the certificates, and likewise of the branches. */
+  SavedFiles drawFiles() {
+    return new SavedFiles(drawSubset(certificates), drawSubset(savedBranches));
+  }
+
+  private <T> List<T> drawSubset(List<T> items) {
+    int percent = sampler.selectOne(0, 50, 100, 100);
+    return items.stream().filter(_ -> sampler.drawPercent(percent)).toList();
+  }
+
+  boolean isIdle() {
+    calls.entrySet().removeIf(call -> call.getKey().isDone() || !call.getValue().isAlive());
+    return calls.isEmpty();
+  }
+
+  private void startOperation() {
+    ClientNode node = cluster.getCoordinator(sampler.drawIndex(cluster.getPlan().coordinatorCount()));
+    if (node.isRunning()) {
+      calls.put(startCall(node.getClient()), node.getProcess());
+    }
+  }
+
+  private CompletableFuture<?> startCall(FencelineClient client) {
+    if (!submissions.isEmpty() && sampler.drawPercent(compensationPercent)) {
+      DecisionId original = sampler.selectItem(submissions).id();
+      cluster.getTrace().recordEvent(() -> "COMPENSATE " + original.name());
+      return client.compensate(original).thenAccept(compensation -> compensation.outcome().ifPresent(this::saveOutcome));
+    }
+    if (submissions.isEmpty() || sampler.drawPercent(60)) {
+      DecisionId id = client.createDecisionId(drawZone(), "decision-" + submissions.size());
+      submissions.add(new Submission(id, drawBranches(id)));
+      return commitBranches(client, id, submissions.getLast().branches());
+    }
+    Submission earlier = sampler.selectItem(submissions);
+    return switch (sampler.drawIndex(3)) {
+      case 0 -> client.abort(earlier.id()).thenAccept(this::saveOutcome);
+      case 1 -> commitBranches(client, earlier.id(), earlier.branches());
+      default -> commitBranches(client, earlier.id(), drawBranches(earlier.id()));
+    };
+  }
+
+  private CompletableFuture<?> commitBranches(FencelineClient client, DecisionId id, List<Branch> branches) {
+    return client.commit(id, branches, CALL_TIMEOUT, sampler.selectOne(CertificateFormat.values()), DecisionListener.NONE).thenAccept(this::saveOutcome);
+  }
+
+  private void saveOutcome(Outcome outcome) {
+    cluster.getTrace().recordEvent(() -> "OUTCOME " + outcome.getClass().getSimpleName() + " of " + outcome.decision());
+    if (outcome instanceof Outcome.Certified certified) {
+      certificates.add(certified.certificate());
+      countEvent.accept(outcome.decision().isCompensation() ? "compensations" : "certificates_of_format_" + certified.certificate().getFormatVersion());
+    }
+  }
+
+  private List<Branch> drawBranches(DecisionId id) {
+    List<Branch> branches = new ArrayList<>();
+    for (int remaining = sampler.selectOne(1, 1, 2, 3); remaining > 0; remaining--) {
+      List<Effect> effects = new ArrayList<>();
+      Candidate.Builder candidate = Candidate.newBuilder();
+      int groupMask = 1 + sampler.drawIndex((1 << cluster.getPlan().groupCount()) - 1);
+      for (int group = 0; group < cluster.getPlan().groupCount(); group++) {
+        if ((groupMask & (1 << group)) != 0) {
+          String zone = ClusterPlan.getZone(group);
+          List<Effect> part = Stream.generate(() -> drawEffect(zone)).limit(sampler.selectOne(1, 1, 2, 3)).toList();
+          effects.addAll(part);
+          candidate.addParts(Restores.describePart(group, ByteString.copyFrom(PartCodec.encodePart(part))));
+        }
+      }
+      ByteString branchId = Digests.computeBranchId(id.toKey(), candidate.build());
+      savedBranches.add(new SavedBranch(id.toKey(), branchId, effects));
+      oracle.observeBranch(branchId, effects);
+      branches.add(new Branch(effects));
+    }
+    cluster.getTrace().recordEvent(() -> "COMMIT " + id + " " + branches);
+    return branches;
+  }
+
+  private String drawZone() {
+    return ClusterPlan.getZone(sampler.drawIndex(cluster.getPlan().groupCount()));
+  }
+
+  private Effect drawEffect(String zone) {
+    int number = ++effectCount;
+    int index = sampler.drawIndex(resourcesPerKind);
+    long start = 10L * sampler.drawIndex(20);
+    return switch (sampler.drawIndex(6)) {
+      case 0 -> new Effect.ExternalCommand(zone + "/crane-" + index, "command-" + number);
+      case 1, 2 -> new Effect.AcquireLease(zone + "/berth-" + index, start, start + 10, "vessel-" + number);
+      case 3 -> new Effect.PostLedgerLine(zone + "/account-" + index, -number, 0, "");
+      default -> new Effect.PostLedgerLine(zone + "/account-" + index, number, Effect.PostLedgerLine.NO_MINIMUM, "");
+    };
+  }
+}

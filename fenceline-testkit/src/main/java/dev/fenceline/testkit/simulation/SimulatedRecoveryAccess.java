@@ -1,0 +1,211 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import java.util.concurrent.CompletableFuture;
+import dev.fenceline.protocol.runtime.Connection;
+import java.time.Duration;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.admin.GroupStatuses;
+import dev.fenceline.client.stream.GroupStream;
+import java.io.IOException;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import java.util.List;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.config.MembershipChanges;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import dev.fenceline.admin.restore.PageListener;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.admin.restore.RecoveryAccess;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.util.SplittableRandom;
+import dev.fenceline.client.stream.StreamConsumer;
+import dev.fenceline.client.stream.StreamPosition;
+/** The operator's process. Each wait runs the simulation, and the process can die at any of them. */
+final class SimulatedRecoveryAccess implements RecoveryAccess {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  /** Like SIGKILL, it passes every handler of the command. */
+  static final class KilledError extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** The client and the stream consumer share the operator's connections. */
+  private record SharedEndpoint(Endpoint client, Endpoint streams) implements Endpoint {
+    @Override
+    public void onConnected(Connection connection) {
+      client.onConnected(connection);
+      streams.onConnected(connection);
+    }
+
+    @Override
+    public void onFrame(Connection connection, Frame frame) {
+      client.onFrame(connection, frame);
+      streams.onFrame(connection, frame);
+    }
+
+    @Override
+    public void onDisconnected(Connection connection) {
+      client.onDisconnected(connection);
+      streams.onDisconnected(connection);
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final MembershipOperator membership;
+  private final List<SimulatedRecord> records;
+  private final Runnable onPlanSigned;
+  private final SplittableRandom random;
+  private final CertificateVerifier verifier;
+  private @Nullable StreamConsumer streams;
+  private int remainingStepCount;
+
+  /**
+   * Restarts the operator's process.
+   *
+   * @param records by group; empty if the external service is unreachable
+   * @param stepLimit the number of waits and membership changes after which the process is killed
+   */
+  SimulatedRecoveryAccess(SimulatedCluster cluster, MembershipOperator membership, List<SimulatedRecord> records, int stepLimit, Runnable onPlanSigned) {
+    this.cluster = cluster;
+    this.membership = membership;
+    this.records = records;
+    this.onPlanSigned = onPlanSigned;
+    remainingStepCount = stepLimit;
+    random = cluster.splitRandom();
+    verifier = new CertificateVerifier(cluster.getMembership(), cluster.createKeyring(Principal.OPERATOR));
+    cluster.getOperator().setEndpointWrapper(
+        (environment, client) -> {
+          streams = new StreamConsumer(environment, fork -> cluster.recordAlarm(Principal.OPERATOR, fork.evidence()));
+          return new SharedEndpoint(client, streams);
+        });
+    cluster.getOperator().changeOptions(options -> options.withTimeout(TIMEOUT));
+    fetchMembership();
+  }
+
+  private void countStep() {
+    if (--remainingStepCount < 0) {
+      // Requests that are in transit may still be ordered.
+      cluster.runFor(Duration.ofNanos(random.nextLong(5_000_000)));
+      cluster.getOperator().kill();
+      throw new KilledError();
+    }
+  }
+
+  @Override
+  public CertificateVerifier getVerifier() {
+    return verifier;
+  }
+
+  /** The operator has saved the receipts of every expired key set. */
+  @Override
+  public CertificateVerifier.CertifiedResult verifySavedCertificate(Certificate certificate) throws InvalidCertificateException {
+    return verifier.withoutPins().verifyAnyFormat(certificate);
+  }
+
+  @Override
+  public CompletableFuture<Certificate> submitStep(int group, RestoreRequest step) {
+    cluster.getTrace().recordEvent(() -> "STEP " + step.getStepCase() + " in group=" + group);
+    return cluster.getOperator().getClient().getOperations().submitRestoreStep(group, step);
+  }
+
+  @Override
+  public <T> T awaitResult(CompletableFuture<T> future) throws IOException {
+    if (!future.isDone()) {
+      countStep();
+      cluster.runUntil(Simulation.PROGRESS_TIMEOUT, "the operator's request ends", future::isDone);
+    }
+    return RecoveryAccess.super.awaitResult(future);
+  }
+
+  @Override
+  public void awaitMembership(int group) {
+    cluster.runUntil(
+        Simulation.PROGRESS_TIMEOUT,
+        "group=" + group + " applies every membership change",
+        () -> GroupStatuses.countApplied(membership.readStatuses(group), verifier.getConfig().getGeneration()) >= Quorums.QUORUM);
+  }
+
+  @Override
+  public void fetchMembership() {
+    cluster.getOperator().getProcess().receiveChanges(verifier.getConfig().log().listChangesAfter(0));
+    cluster.runFor(Duration.ZERO);
+  }
+
+  @Override
+  public void finalizeUpgrade() {
+    if (verifier.getConfig().getProtocolVersion() != ProtocolVersion.LATEST) {
+      membership.submitChange(MembershipChanges.createVersionChange(ProtocolVersion.LATEST));
+      fetchMembership();
+      countStep();
+    }
+  }
+
+  @Override
+  public int publishChange(MembershipChange.Builder change, int recoveryGeneration) throws IOException {
+    if (verifier.getConfig().log().getRecoveryGeneration() != recoveryGeneration) {
+      throw new IOException("recovery_generation=" + recoveryGeneration + " is outdated");
+    }
+    membership.submitChange(change);
+    if (change.hasRecovery()) {
+      onPlanSigned.run();
+    }
+    fetchMembership();
+    countStep();
+    return verifier.getConfig().getGeneration();
+  }
+
+  @Override
+  public boolean hasForkEvidence(int group) {
+    return !cluster.getAlarms().isEmpty();
+  }
+
+  @Override
+  public long createNonce() {
+    return random.nextLong();
+  }
+
+  @Override
+  public Page readPage(int group, long afterSequence) throws IOException {
+    PageListener listener = new PageListener(afterSequence);
+    CompletableFuture<GroupStream> stream = new CompletableFuture<>();
+    SimulatedProcess process = cluster.getOperator().getProcess();
+    process.execute(() -> stream.complete(Objects.requireNonNull(streams).subscribe(group, StreamPosition.afterSequence(afterSequence), listener)));
+    try {
+      return awaitResult(listener.getPage());
+    } finally {
+      process.execute(() -> stream.join().close());
+    }
+  }
+
+  @Override
+  public List<Principal> listConsumersWithKeys() {
+    return List.of(cluster.getConsumer().getPrincipal());
+  }
+
+  @Override
+  public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
+    return Optional.of(getRecord(group).getStatus());
+  }
+
+  @Override
+  public LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException {
+    return getRecord(group).readPage(query);
+  }
+
+  private SimulatedRecord getRecord(int group) throws IOException {
+    if (records.isEmpty()) {
+      throw new IOException("it does not answer");
+    }
+    return records.get(group);
+  }
+}

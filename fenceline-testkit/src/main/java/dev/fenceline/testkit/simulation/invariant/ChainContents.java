@@ -1,0 +1,99 @@
+package dev.fenceline.testkit.simulation.invariant;
+
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.client.stream.AppliedCursor;
+import dev.fenceline.protocol.wire.BlockResults;
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.protocol.effect.Effect;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Result;
+import java.util.Set;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
+/** The outcomes and the applied effects in one history of each group. */
+final class ChainContents {
+  /** What identifies an outcome, whether it is certified or reconstructed. */
+  record OutcomeId(OutcomeKind kind, ByteString branchId, long commitTimestamp) {
+    static OutcomeId fromOutcome(DecisionOutcome outcome) {
+      return new OutcomeId(outcome.getKind(), outcome.getBranchId(), outcome.getCommitTimestamp());
+    }
+
+    @Override
+    public String toString() {
+      return kind + " with commit_timestamp=" + commitTimestamp;
+    }
+  }
+
+  /** The outcomes that the homes have recorded. */
+  final Map<DecisionKey, OutcomeId> verdicts = new LinkedHashMap<>();
+
+  /** The same, and those that only an applied part shows. */
+  final Map<DecisionKey, OutcomeId> outcomes = new LinkedHashMap<>();
+
+  /** The {@link #formatEffectId ids} of the applied effects. */
+  final Set<String> effectIds = new LinkedHashSet<>();
+
+  private final Violations violations;
+
+  ChainContents(Violations violations, List<List<BlockResults>> chains) {
+    this.violations = violations;
+    chains.stream()
+        .flatMap(List::stream)
+        .flatMap(block -> block.getResultsList().stream())
+        .map(StreamBlock::parseResult)
+        .forEach(this::addResult);
+  }
+
+  /** The workload gives each effect its own amount, holder or command, which its reversal shares. */
+  static String formatEffectId(Effect effect, boolean isReversal) {
+    return (isReversal ? "the reversal of " : "")
+        + switch (effect) {
+          case Effect.PostLedgerLine line -> "line-" + Math.abs(line.amount());
+          case Effect.AcquireLease lease -> lease.holder();
+          case Effect.ReleaseLease release -> release.holder();
+          case Effect.ExternalCommand command -> command.command();
+          case Effect.ExpectVersion expectation -> "version-" + expectation.version();
+        }
+        + " on "
+        + effect.resource();
+  }
+
+  private void addResult(Result result) {
+    Verdict verdict = result.getVerdict();
+    if (verdict.hasOutcome()) {
+      OutcomeId outcome = OutcomeId.fromOutcome(verdict.getOutcome());
+      verdicts.put(verdict.getDecision(), outcome);
+      addOutcome(verdict.getDecision(), outcome);
+    } else if (result.hasApplied()) {
+      addApplied(result.getApplied());
+    }
+  }
+
+  private void addApplied(Applied applied) {
+    DecisionKey decision = applied.getDecision();
+    addOutcome(decision, new OutcomeId(OutcomeKind.COMMITTED, applied.getBranchId(), applied.getCommitTimestamp()));
+    for (DeliveredEffect delivered : AppliedCursor.decodeBranch(applied).effects()) {
+      String id = formatEffectId(delivered.effect(), decision.getIsCompensation());
+      violations.check(effectIds.add(id), Invariant.AT_MOST_ONCE, "%s applied %s again", decision, id);
+      violations.check(
+          effectIds.contains(formatEffectId(delivered.effect(), /* isReversal= */ false)),
+          Invariant.ATOMICITY,
+          "%s applied %s, which is not applied",
+          decision,
+          id);
+    }
+  }
+
+  private void addOutcome(DecisionKey decision, OutcomeId outcome) {
+    OutcomeId first = outcomes.computeIfAbsent(decision, _ -> outcome);
+    violations.check(first.equals(outcome), Invariant.KNOWN_OUTCOME, "%s is both %s and %s", decision, first, outcome);
+  }
+}

@@ -1,0 +1,240 @@
+package dev.fenceline.testkit.simulation.invariant;
+
+import java.util.ArrayList;
+import dev.fenceline.protocol.wire.BlockResults;
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.config.ClusterConfig;
+import java.util.Collections;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.client.delivery.DeliveredBranch;
+import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.protocol.effect.Effect;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.function.IntFunction;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.restore.Restores;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
+import dev.fenceline.testkit.simulation.invariant.ChainContents.OutcomeId;
+
+/**
+ * Checks a run with restores. It derives what must hold from the committed blocks and from the
+ * sources that each recovery had, and never reads a plan.
+ */
+public final class RestoreOracle {
+  /** A signed plan has dropped each block of {@code group} before that epoch, except these. */
+  private record Cut(int group, long restartEpoch, Set<ByteString> survivingReceipts) {}
+
+  private record PartId(DecisionKey decision, int group) {}
+
+  private final ClusterConfig config;
+  private final Violations violations;
+  private final List<List<BlockResults>> chains = new ArrayList<>();
+  private final Map<ByteString, List<Effect>> effectsByBranchId = new HashMap<>();
+  private final List<Cut> cuts = new ArrayList<>();
+  private final Set<ByteString> reinstatedReceipts = new HashSet<>();
+
+  /** By group, the restart epoch of each restore that no plan covers yet. */
+  private final Map<Integer, Long> unplannedEpochs = new TreeMap<>();
+
+  /** What a plan had to give a restored home. That plan is a source of every later one. */
+  private final Map<DecisionKey, OutcomeId> pinnedOutcomes = new LinkedHashMap<>();
+
+  /** What the sources of the last plan had. */
+  private final Map<DecisionKey, OutcomeId> knownOutcomes = new LinkedHashMap<>();
+
+  /** Whether the last report on each part since its group's restore has called it repaired. */
+  private final Map<PartId, Boolean> namedParts = new HashMap<>();
+
+  private final Set<String> deliveredEffectIds = new LinkedHashSet<>();
+
+  public RestoreOracle(ClusterConfig config, Violations violations) {
+    this.config = config;
+    this.violations = violations;
+    for (int group = 0; group < config.groupCount(); group++) {
+      chains.add(new ArrayList<>());
+    }
+  }
+
+  /** Returns the current history of {@code group}; the block with sequence 1 has index 0. */
+  public List<BlockResults> getChain(int group) {
+    return Collections.unmodifiableList(chains.get(group));
+  }
+
+  public void observeBranch(ByteString branchId, List<Effect> effects) {
+    effectsByBranchId.put(branchId, effects);
+  }
+
+  void observeBlock(Principal replica, Receipt receipt, BlockResults block) {
+    List<BlockResults> chain = chains.get(replica.group());
+    int index = (int) receipt.getSequence() - 1;
+    if (index < chain.size()
+        && Restores.getRestartEpoch(receipt) > Restores.getRestartEpoch(parseReceipt(chain.getLast().getReceipt()))) {
+      chain.subList(index, chain.size()).clear();
+    }
+    if (index == chain.size()) {
+      chain.add(block);
+    }
+    violations.check(
+        index < chain.size() && chain.get(index).equals(block),
+        Invariant.AGREEMENT,
+        "%s committed another block at sequence=%d",
+        replica,
+        receipt.getSequence());
+  }
+
+  /** {@code backupChain} is the group's history at the time of the backup, which may end earlier. */
+  public void observeRestore(int group, long restartEpoch, List<BlockResults> backupChain) {
+    checkSafety();
+    chains.set(group, new ArrayList<>(backupChain));
+    unplannedEpochs.put(group, restartEpoch);
+    namedParts.keySet().removeIf(part -> part.group() == group);
+  }
+
+  /**
+   * Takes the sources of a plan at the moment of its signature.
+   *
+   * @param readRecord returns the blocks of a group that the external service can show
+   */
+  public void observePlan(IntFunction<List<BlockResults>> readRecord, Map<Certificate, Verdict> files) {
+    List<List<BlockResults>> records = unplannedEpochs.keySet().stream().map(readRecord::apply).toList();
+    ChainContents kept = new ChainContents(violations, chains);
+    ChainContents recorded = new ChainContents(violations, records);
+    knownOutcomes.clear();
+    Stream.of(pinnedOutcomes, kept.outcomes, recorded.outcomes).forEach(source -> source.forEach(this::addKnownOutcome));
+    files.forEach(
+        (certificate, verdict) -> {
+          if (VoteCertificates.splitCertificate(certificate).stream().noneMatch(this::isDropped)) {
+            addKnownOutcome(verdict.getDecision(), OutcomeId.fromOutcome(verdict.getOutcome()));
+          }
+        });
+    knownOutcomes.forEach(
+        (decision, outcome) -> {
+          if (unplannedEpochs.containsKey(config.getGroup(decision.getHome()))
+              && !kept.verdicts.containsKey(decision)
+              && !recorded.verdicts.containsKey(decision)) {
+            pinnedOutcomes.put(decision, outcome);
+          }
+        });
+    records.stream().flatMap(List::stream).forEach(block -> reinstatedReceipts.add(block.getReceipt()));
+    unplannedEpochs.forEach(
+        (group, restartEpoch) -> {
+          Set<ByteString> surviving = new HashSet<>(reinstatedReceipts);
+          chains.get(group).forEach(block -> surviving.add(block.getReceipt()));
+          cuts.add(new Cut(group, restartEpoch, surviving));
+        });
+    unplannedEpochs.clear();
+  }
+
+  public int getPinnedOutcomeCount() {
+    return pinnedOutcomes.size();
+  }
+
+  private void addKnownOutcome(DecisionKey decision, OutcomeId outcome) {
+    OutcomeId first = knownOutcomes.computeIfAbsent(decision, _ -> outcome);
+    violations.check(first.equals(outcome), Invariant.KNOWN_OUTCOME, "the sources have %s as both %s and %s", decision, first, outcome);
+  }
+
+  private boolean isDropped(Certificate certificate) {
+    ByteString bytes = certificate.getProof().getReceipts(0);
+    Receipt receipt = parseReceipt(bytes);
+    return cuts.stream()
+        .anyMatch(cut -> cut.group() == receipt.getGroup() && receipt.getEpoch() < cut.restartEpoch() && !cut.survivingReceipts().contains(bytes));
+  }
+
+  private static Receipt parseReceipt(ByteString bytes) {
+    try {
+      return Receipt.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Takes one line of the output of an acceptance or a repair. */
+  public void observeNamedPart(DecisionKey decision, int group, boolean isRepaired) {
+    namedParts.put(new PartId(decision, group), isRepaired);
+  }
+
+  public void observeDelivery(DeliveredBranch branch) {
+    for (DeliveredEffect delivered : branch.effects()) {
+      String id = ChainContents.formatEffectId(delivered.effect(), branch.decision().isCompensation());
+      violations.check(deliveredEffectIds.add(id), Invariant.AT_MOST_ONCE, "the consumer received %s again", id);
+    }
+  }
+
+  private ChainContents checkSafety() {
+    ChainContents contents = new ChainContents(violations, chains);
+    knownOutcomes.forEach(
+        (decision, known) -> checkOutcome(decision, known, contents.outcomes.getOrDefault(decision, known)));
+    violations.throwFirst();
+    return contents;
+  }
+
+  /** Requires that no group is suspended or has a reservation, and that any consumer has caught up. */
+  public void checkSettledState(boolean hasConsumer) {
+    ChainContents contents = checkSafety();
+    Stream.of(knownOutcomes, contents.outcomes)
+        .forEach(source -> source.forEach((decision, known) -> checkOutcome(decision, known, contents.verdicts.get(decision))));
+    contents.verdicts.forEach(
+        (decision, outcome) ->
+            effectsByBranchId.getOrDefault(outcome.branchId(), List.of()).forEach(effect -> checkEffect(contents, decision, effect)));
+    if (hasConsumer) {
+      Stream.concat(contents.effectIds.stream(), deliveredEffectIds.stream())
+          .forEach(id -> violations.check(
+              contents.effectIds.contains(id) && deliveredEffectIds.contains(id),
+              Invariant.VISIBILITY,
+              "%s is only %s",
+              id,
+              deliveredEffectIds.contains(id) ? "delivered" : "applied"));
+    }
+    violations.throwFirst();
+  }
+
+  private void checkOutcome(DecisionKey decision, OutcomeId known, @Nullable OutcomeId actual) {
+    violations.check(known.equals(actual), Invariant.KNOWN_OUTCOME, "a source has %s as %s, but it is %s", decision, known, actual == null ? "undecided" : actual);
+  }
+
+  private void checkEffect(ChainContents contents, DecisionKey decision, Effect effect) {
+    int group = config.getGroup(effect.resource());
+    String id = ChainContents.formatEffectId(effect, /* isReversal= */ false);
+    // Neither a repair nor a compensation has commands.
+    boolean isCommand = effect instanceof Effect.ExternalCommand;
+    if (!contents.effectIds.contains(id)) {
+      Boolean isRepaired = namedParts.get(new PartId(decision, group));
+      violations.check(
+          isRepaired != null && (isCommand || !isRepaired),
+          Invariant.NAMED_LOSS,
+          "%s of %s is missing, but its part is %s",
+          id,
+          decision,
+          isRepaired == null ? "not named" : "named as repaired");
+      return;
+    }
+    DecisionKey compensation = decision.toBuilder().setIsCompensation(true).build();
+    OutcomeId outcome = contents.verdicts.get(compensation);
+    if (!isCommand && outcome != null && outcome.kind() == OutcomeKind.COMMITTED) {
+      violations.check(
+          contents.effectIds.contains(ChainContents.formatEffectId(effect, /* isReversal= */ true))
+              || namedParts.containsKey(new PartId(compensation, group)),
+          Invariant.NAMED_LOSS,
+          "%s is compensated, but %s remains, and no part of the compensation is named",
+          decision,
+          id);
+    }
+  }
+}
