@@ -148,6 +148,10 @@ final class ResourceRedoLog {
     for (int index = block.getFirstAppliedIndex(); index < results.getResultsCount(); index++) {
       long location = Outbox.createLocation(block.getSequence(), index);
       Applied applied = Outbox.parseApplied(results, location);
+      if (!applied.hasDecision()) {
+        // A declaration of restored reservations follows the block's last Applied result.
+        break;
+      }
       ResolvedPart part = resources.resolveTrustedPart(applied.getPart().toByteArray());
       LeaseOrigins.restoreOrigins(part, PartCodec.decodeLeaseOrigins(applied).iterator());
       appliedParts.add(part);
