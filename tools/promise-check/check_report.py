@@ -22,6 +22,7 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P2 retained_outcomes": retention_checks.check_retained_outcomes,
     "P2 pruning": retention_checks.check_pruning,
     "P2 restore_report": restore_checks.check_restore_report,
+    "P2 repairs": restore_checks.check_repairs,
     "P2 reinstated_effects": restore_checks.check_reinstated_effects,
     "P2 certificates": decision_checks.check_certificates,
     "P2 certificate_formats": decision_checks.check_certificate_formats,
@@ -48,6 +49,7 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
 REQUIRED_FAULTS = {
     "P2 pruning": "pruning",
     "P2 restore_report": "restore",
+    "P2 repairs": "restore",
     "P2 reinstated_effects": "restore",
     "P3 lost_cursor": "restore",
     "P5 suspension": "restore",
@@ -84,6 +86,7 @@ def count_coverage(record: RunRecord) -> Json:
         "answers_past_retention": len(retention_checks.list_late_answers(record)),
         "pruned_pages": len(retention_checks.list_pruned_pages(record)),
         "decisions_with_missing_effects": len(record.loss.missing_keys),
+        "committed_repairs": len(record.loss.originals_by_repair.keys() & record.winners.keys()),
         "certificates": sum(map(len, record.answers.values())),
         "requested_formats": dict(
             Counter(c.get("certificate_format", 1) for c in load_calls if c["kind"] == "commit")

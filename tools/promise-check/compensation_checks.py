@@ -11,6 +11,7 @@ from reference_model import (
     get_decision_key,
     group_by_resource,
 )
+from restore_loss import RestoreLoss
 from run_record import RunRecord
 
 # By start and holder: the effect that acquired a lease, with its decision's key as `origin`.
@@ -29,14 +30,15 @@ def count_effects(effects: Effects) -> Counter[tuple[object, ...]]:
 class LeaseHistory:
     """One resource's leases at each version, and the effects that reverse each decision."""
 
-    def __init__(self, entries: list[Json]) -> None:
+    def __init__(self, entries: list[Json], loss: RestoreLoss) -> None:
+        self.loss = loss
         self.leases: list[Leases] = [{}]
         self.reversing_effects: dict[str, Effects] = {}
         for entry in entries:
             self.append_entry(entry)
 
     def append_entry(self, entry: Json) -> None:
-        key = get_decision_key(entry["decision"])
+        key = self.loss.get_original_key(get_decision_key(entry["decision"]))
         before, after = self.leases[-1], dict(self.leases[-1])
         restored = {
             get_lease_key(effect): effect
@@ -71,7 +73,9 @@ class LeaseHistory:
 class CompensationModel:
     def __init__(self, record: RunRecord) -> None:
         self.record = record
-        self.histories = {name: LeaseHistory(each) for name, each in record.histories.items()}
+        self.histories = {
+            name: LeaseHistory(each, record.loss) for name, each in record.histories.items()
+        }
 
     def list_reversing_effects(self, name: str) -> Effects:
         return [
@@ -102,7 +106,7 @@ class CompensationModel:
             own_versions = [
                 entry["version"]
                 for entry in record.histories[resource]
-                if entry["decision"]["name"] == name
+                if record.loss.get_original_key(entry["decision"]["name"]) == name
             ]
             lowest = max(versions.start, own_versions[0])
             if any(
@@ -153,7 +157,7 @@ def check_reversing_effects(record: RunRecord) -> Iterator[str]:
 def check_lease_origins(record: RunRecord) -> Iterator[str]:
     """A compensation never releases a later lease with the same start and holder."""
     for resource, entries in record.histories.items():
-        history = LeaseHistory(entries)
+        history = LeaseHistory(entries, record.loss)
         for version, entry in enumerate(entries):
             decision = entry["decision"]
             if decision.get("is_compensation") and history.releases_other_lease(

@@ -66,6 +66,18 @@ def check_restore_report(record: RunRecord) -> Iterator[str]:
             yield f"decision={key} is reported with missing effects, but lacks none"
 
 
+def check_repairs(record: RunRecord) -> Iterator[str]:
+    """A part is repaired as reported. `check_atomicity` finds a repair with other effects."""
+    for row in record.loss.part_rows:
+        if row["type"] == "repaired_effects" and row["repair_name"] not in record.winners:
+            yield f"the repair of {row} has not committed"
+    result = record.loss.restore["repair"]
+    for name in record.loss.originals_by_repair:
+        lines = [line for line in result["output"].splitlines() if name in line]
+        if ["REPAIRED:" in line for line in lines] != [name in record.winners]:
+            yield f"`group repair` has {lines=} for {name=}, with {record.outcomes.get(name)}"
+
+
 def check_reinstated_effects(record: RunRecord) -> Iterator[str]:
     for delivery in record.loss.restore["deliveries"]:
         if not is_in_history(record, delivery):

@@ -9,15 +9,20 @@ from reference_model import (
 )
 
 
+def select_part_rows(report_rows: list[Json]) -> list[Json]:
+    """A repair is another decision, so the original lacks a repaired part too."""
+    return [row for row in report_rows if row["type"] in ("missing_effects", "repaired_effects")]
+
+
 class RestoreLoss:
     def __init__(self, cluster: Json, faults: list[Json]) -> None:
         self.cluster = cluster
         self.restore: Json = next((f for f in faults if f.get("kind") == "restore"), {})
         self.time_us: int = self.restore.get("start_us", 0)
-        self.missing_keys = {
-            get_decision_key(row)
-            for row in self.restore.get("accept", {}).get("rows", [])
-            if row["type"] == "missing_effects"
+        self.part_rows = select_part_rows(self.restore.get("accept", {}).get("rows", []))
+        self.missing_keys = set(map(get_decision_key, self.part_rows))
+        self.originals_by_repair: dict[str, str] = {
+            row["repair_name"]: row["name"] for row in self.part_rows if "repair_name" in row
         }
         self.surviving_versions: dict[str, int] = {
             effect["resource"]: effect["version"]
@@ -26,6 +31,10 @@ class RestoreLoss:
         }
         # The highest version of each resource that a client read and the restore lost.
         self.lost_versions: dict[str, int] = {}
+
+    def get_original_key(self, key: str) -> str:
+        """Returns the decision whose compensation reverses the effects of `key`."""
+        return self.originals_by_repair.get(key, key)
 
     def is_restored(self, resource: str) -> bool:
         return bool(self.restore) and find_group(self.cluster, resource) == self.restore["group"]

@@ -6,10 +6,12 @@ import shutil
 from pathlib import Path
 
 from effect_stream import EffectStream
-from final_state import PROGRESS_TIMEOUT_SECONDS, read_ledger_record
+from final_state import PROGRESS_TIMEOUT_SECONDS, FinalStateCollector, read_ledger_record
 from local_cluster import LEDGER_NAME, LocalCluster, wait_until
 from recording_client import JsonLinesLog, get_time_us, parse_json_lines, record_command
 from reference_model import Json, get_decision_key
+from restore_loss import select_part_rows
+from restore_repairs import SavedBranches
 from workload import Workload
 
 RESTORE_BEHAVIORS = "stale_reads,omit_results,false_replies"
@@ -140,9 +142,32 @@ class RestoreScenario:
         certificates = self.collect_certificates(0)
         fields["certified_sequences"] = self.select_sequences(certificates)
         options = ["--certificate", *self.save_certificates(certificates)]
+        cluster = json.loads((directory / "cluster.json").read_text())
+        branches = SavedBranches(cluster, list(self.calls), certificates)
+        # The acceptance gets half of the winners' effects, and `group repair` all of them.
+        options += ["--history", branches.write_history(directory.with_name("half.jsonl"), 2)]
         audit = record_command("audit", "--directory", directory, *options)
         fields |= {"audit": audit | self.read_report("audit"), "end_us": get_time_us()}
         for name in ("accept", "repeated_accept"):
             result = record_command("group", "accept-restore", *self.group_options, *options)
             fields[name] = result | self.read_report("accept")
+        history = branches.write_history(directory.with_name("all.jsonl"), 1)
+        fields["repair"] = record_command(
+            "group", "repair", *self.group_options, "--history", history
+        )
+        for row in select_part_rows(fields["accept"]["rows"]):
+            if "repair_name" in row:
+                self.record_repair(row, branches, fields["end_us"])
         return fields
+
+    def record_repair(self, row: Json, branches: SavedBranches, start_us: int) -> None:
+        """Restates a committed repair as the operator's commit, for the checks of P1 to P4."""
+        decision = {"home": row["repair_home"], "date": row["date"], "name": row["repair_name"]}
+        response = FinalStateCollector(self.cluster.directory, self.gateway).retry_call(
+            lambda: self.gateway.call_decision("lookup", decision)
+        )
+        if response["outcome"] == "COMMITTED":
+            call: Json = {"kind": "commit", "client": "operator", "decision": decision}
+            call |= {"start_us": start_us, "end_us": get_time_us(), "status": 200}
+            call["branches"] = [{"effects": branches.list_repair_effects(row)}]
+            self.gateway.log.append_row(call | {"response": response})

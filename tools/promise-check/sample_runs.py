@@ -187,7 +187,7 @@ class RestoredRun(SampleRun):
         self.report = [
             c["decision"] | c["response"] | {"type": "outcome"} for c in (self.debit, fee)
         ]
-        self.report.append({"type": "missing_effects", "name": "fee"})
+        self.report.append({"type": "missing_effects", "name": "fee", "repair_name": "repair-1"})
         self.restore: Json = {
             "kind": "restore",
             "group": CERTIFICATE["group"],
@@ -198,6 +198,7 @@ class RestoredRun(SampleRun):
             "deliveries": deepcopy(self.deliveries),
             "audit": {"exit_code": 1, "output": "", "rows": self.report},
             "accept": {"exit_code": 0, "output": "", "rows": self.report},
+            "repair": {"exit_code": 1, "output": "MISSING EFFECTS: name=repair-1"},
             "repeated_accept": {"exit_code": 0, "output": ""},
         }
         self.faults.append(self.restore)
