@@ -7,14 +7,10 @@ import dev.fenceline.admin.receipt.OlderPins;
 import dev.fenceline.admin.upgrade.MemberVersions;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
-import dev.fenceline.client.delivery.DeliveryException;
-import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.GroupStream;
-import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.StreamConsumer;
-import dev.fenceline.client.stream.StreamListener;
 import dev.fenceline.client.stream.StreamPosition;
 import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
@@ -191,7 +187,9 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
             () -> consumer.subscribe(group, StreamPosition.afterSequence(afterSequence), listener));
     try {
       return awaitResult(
-              listener.getPage().thenApply(Optional::of)
+              listener
+                  .getPage()
+                  .thenApply(Optional::of)
                   .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
           .orElseThrow(
               () ->

@@ -1,6 +1,5 @@
 package dev.fenceline.testkit.simulation;
 
-import java.util.function.BiFunction;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

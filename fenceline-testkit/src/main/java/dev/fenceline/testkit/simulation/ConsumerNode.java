@@ -1,7 +1,5 @@
 package dev.fenceline.testkit.simulation;
 
-import java.util.function.Consumer;
-import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
@@ -12,9 +10,11 @@ import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A consumer of every group. It stores its positions atomically with what it processes. */
@@ -74,7 +74,8 @@ public final class ConsumerNode extends Node {
                   if (restoreAwareHandler != null
                       && failure.getCause() instanceof DeliveryException cause
                       && cause.getCode() == DeliveryException.Code.RESTORE_PENDING) {
-                    scheduler.schedule(RETRY_INTERVAL_NANOS, () -> subscribeToGroup(consumer, scheduler, group));
+                    scheduler.schedule(
+                        RETRY_INTERVAL_NANOS, () -> subscribeToGroup(consumer, scheduler, group));
                   } else {
                     scheduler.execute(() -> reportFailure(failure));
                   }
@@ -89,7 +90,9 @@ public final class ConsumerNode extends Node {
     } else {
       long sequence = getSequence(group);
       for (DeliveredBlock block : delivery.blocks()) {
-        cluster.getMonitor().observeDelivery(getPrincipal(), sequence++, ((VerifiedBlock) block).block());
+        cluster
+            .getMonitor()
+            .observeDelivery(getPrincipal(), sequence++, ((VerifiedBlock) block).block());
       }
     }
     positions[group] = delivery.position();

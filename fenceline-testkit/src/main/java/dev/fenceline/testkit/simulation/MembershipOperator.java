@@ -13,7 +13,6 @@ import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.SignedChange;
-import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

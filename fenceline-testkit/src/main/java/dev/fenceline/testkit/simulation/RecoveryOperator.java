@@ -1,31 +1,32 @@
 package dev.fenceline.testkit.simulation;
 
-import java.util.ArrayList;
-import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.admin.receipt.CertificateSource;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
-import java.util.function.Consumer;
-import dev.fenceline.client.delivery.Delivery;
-import java.io.IOException;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
+import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.admin.restore.PartStatus;
-import java.nio.file.Path;
-import dev.fenceline.protocol.Principal;
 import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.admin.restore.RecoveryReport;
 import dev.fenceline.admin.restore.Repairs;
 import dev.fenceline.admin.restore.RestoreAcceptance;
-import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+import dev.fenceline.client.delivery.Delivery;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import dev.fenceline.testkit.simulation.invariant.Violations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /** Runs the production audit, acceptance and repair, each time with other files. */
 final class RecoveryOperator {
   private static final int MAX_FAILURE_COUNT = 3;
@@ -46,14 +47,21 @@ final class RecoveryOperator {
 
   private int failureCount;
 
-  RecoveryOperator(SimulatedCluster cluster, RestoreOracle oracle, RestoreWorkload workload, MembershipOperator membership, Consumer<String> countEvent) {
+  RecoveryOperator(
+      SimulatedCluster cluster,
+      RestoreOracle oracle,
+      RestoreWorkload workload,
+      MembershipOperator membership,
+      Consumer<String> countEvent) {
     this.cluster = cluster;
     this.oracle = oracle;
     this.workload = workload;
     this.membership = membership;
     this.countEvent = countEvent;
     sampler = new RandomSampler(cluster.splitRandom());
-    Stream.generate(SimulatedRecord::new).limit(cluster.getPlan().groupCount()).forEach(records::add);
+    Stream.generate(SimulatedRecord::new)
+        .limit(cluster.getPlan().groupCount())
+        .forEach(records::add);
     cluster.getConsumer().followRestores(this::recordDelivery);
   }
 
@@ -69,7 +77,12 @@ final class RecoveryOperator {
   /** Cuts the consumer off for good. Every later acceptance ignores its record. */
   void loseExternalService() {
     cluster.getConsumer().kill();
-    var _ = cluster.getNetwork().partitionHosts(List.of(cluster.getConsumer().getPrincipal()), cluster.getConfig().getPrincipals(Principal.Role.REPLICA));
+    var _ =
+        cluster
+            .getNetwork()
+            .partitionHosts(
+                List.of(cluster.getConsumer().getPrincipal()),
+                cluster.getConfig().getPrincipals(Principal.Role.REPLICA));
     records.clear();
   }
 
@@ -93,7 +106,9 @@ final class RecoveryOperator {
         "acceptances",
         drawStepLimit(35 * cluster.getPlan().groupCount()),
         (access, files) -> {
-          RecoveryReport report = new RestoreAcceptance(access, directory, files).acceptRestores(!hasExternalService(), Set.of());
+          RecoveryReport report =
+              new RestoreAcceptance(access, directory, files)
+                  .acceptRestores(!hasExternalService(), Set.of());
           if (report.isRefused()) {
             throw new IOException(report.listProblems().toString());
           }
@@ -113,7 +128,10 @@ final class RecoveryOperator {
 
   /** Returns whether the command has finished. */
   boolean repairParts(Path directory) {
-    return runCommand("repair_commands", drawStepLimit(10), (access, files) -> Repairs.repairParts(access, directory, files, _ -> true));
+    return runCommand(
+        "repair_commands",
+        drawStepLimit(10),
+        (access, files) -> Repairs.repairParts(access, directory, files, _ -> true));
   }
 
   private int drawStepLimit(int bound) {
@@ -122,12 +140,18 @@ final class RecoveryOperator {
 
   private boolean runCommand(String name, int stepLimit, Command command) {
     RestoreWorkload.SavedFiles files = workload.drawFiles();
-    cluster.getTrace().recordEvent(() -> "COMMAND " + name + " with certificate_count=" + files.certificates.size());
+    cluster
+        .getTrace()
+        .recordEvent(
+            () -> "COMMAND " + name + " with certificate_count=" + files.certificates.size());
     try {
-      var access = new SimulatedRecoveryAccess(cluster, membership, records, stepLimit, () -> reportSources(files));
+      var access =
+          new SimulatedRecoveryAccess(
+              cluster, membership, records, stepLimit, () -> reportSources(files));
       for (PartStatus part : command.run(access, files)) {
         cluster.getTrace().recordEvent(part::formatLine);
-        oracle.observeNamedPart(part.missing().getDecision(), part.group(), part.state() == PartStatus.State.REPAIRED);
+        oracle.observeNamedPart(
+            part.missing().getDecision(), part.group(), part.state() == PartStatus.State.REPAIRED);
         countEvent.accept("part." + part.state().name().toLowerCase(Locale.ROOT));
       }
       countEvent.accept(name);
@@ -138,7 +162,8 @@ final class RecoveryOperator {
       cluster.getTrace().recordEvent(() -> "COMMAND fails: " + exception.getMessage());
       countEvent.accept("failed_commands");
       if (++failureCount > MAX_FAILURE_COUNT) {
-        cluster.reportViolation(Violations.Invariant.PROGRESS, name + " keep failing: " + exception.getMessage());
+        cluster.reportViolation(
+            Violations.Invariant.PROGRESS, name + " keep failing: " + exception.getMessage());
       }
     }
     return false;
@@ -146,14 +171,18 @@ final class RecoveryOperator {
 
   private void reportSources(RestoreWorkload.SavedFiles files) {
     Map<Certificate, Verdict> verdicts = new LinkedHashMap<>();
-    var verifier = new CertificateVerifier(cluster.getMembership(), cluster.createKeyring(Principal.OPERATOR)).withoutPins();
+    var verifier =
+        new CertificateVerifier(cluster.getMembership(), cluster.createKeyring(Principal.OPERATOR))
+            .withoutPins();
     for (Certificate certificate : files.certificates) {
       try {
         verdicts.put(certificate, verifier.verifyAnyFormat(certificate).result().getVerdict());
       } catch (InvalidCertificateException exception) {
-        throw new IllegalStateException("a plan was signed despite an invalid certificate", exception);
+        throw new IllegalStateException(
+            "a plan was signed despite an invalid certificate", exception);
       }
     }
-    oracle.observePlan(group -> hasExternalService() ? records.get(group).listBlocks() : List.of(), verdicts);
+    oracle.observePlan(
+        group -> hasExternalService() ? records.get(group).listBlocks() : List.of(), verdicts);
   }
 }

@@ -1,31 +1,32 @@
 package dev.fenceline.testkit.simulation;
 
-import java.util.ArrayList;
-import dev.fenceline.protocol.wire.BlockResults;
-import java.util.function.BooleanSupplier;
-import dev.fenceline.protocol.config.ClusterConfig;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import dev.fenceline.server.storage.DurableFiles;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import dev.fenceline.protocol.config.MembershipChanges;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
-import java.util.Set;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** One seed in which groups repeatedly restart from backups, under a workload, faults and liars. */
 final class RestoreSimulation {
   private final SimulatedCluster cluster;
@@ -41,12 +42,16 @@ final class RestoreSimulation {
   RestoreSimulation(long seed, @Nullable Consumer<String> traceOutput) {
     SplittableRandom random = new SplittableRandom(seed);
     sampler = new RandomSampler(random.split());
-    ClusterPlan plan = PlanGenerator.drawPlan(sampler, SwarmProfile.RESTORE).withInitialVersion(sampler.drawPercent(25) ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
+    ClusterPlan plan =
+        PlanGenerator.drawPlan(sampler, SwarmProfile.RESTORE)
+            .withInitialVersion(
+                sampler.drawPercent(25) ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
     cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
     cluster.getTrace().recordEvent(() -> SwarmProfile.RESTORE + " " + plan);
     oracle = new RestoreOracle(cluster.getConfig(), cluster.getMonitor().getViolations());
     cluster.getMonitor().setRestoreOracle(oracle);
-    workload = new RestoreWorkload(cluster, new RandomSampler(random.split()), oracle, this::countEvent);
+    workload =
+        new RestoreWorkload(cluster, new RandomSampler(random.split()), oracle, this::countEvent);
     membership = new MembershipOperator(cluster);
     operator = new RecoveryOperator(cluster, oracle, workload, membership, this::countEvent);
     groups = IntStream.range(0, plan.groupCount()).boxed().toList();
@@ -99,14 +104,25 @@ final class RestoreSimulation {
     Principal consumer = cluster.getConsumer().getPrincipal();
     ClusterConfig config = cluster.getConfig();
     membership.submitChange(
-        MembershipChanges.createMemberChange(config, consumer, new ClusterConfig.Member(config.getPublicKey(consumer), "simulated", 1, 0, Set.of(), groups)));
+        MembershipChanges.createMemberChange(
+            config,
+            consumer,
+            new ClusterConfig.Member(
+                config.getPublicKey(consumer), "simulated", 1, 0, Set.of(), groups)));
   }
 
   private void replaceKey() {
     // A replacement needs 5 other members that report themselves as active.
-    ReplicaNode replica = sampler.selectItem(cluster.listReplicas(sampler.selectItem(groups)).stream().filter(cluster::mayBecomeFaulty).toList());
+    ReplicaNode replica =
+        sampler.selectItem(
+            cluster.listReplicas(sampler.selectItem(groups)).stream()
+                .filter(cluster::mayBecomeFaulty)
+                .toList());
     CompletableFuture<Void> replacement = membership.replaceKey(replica, () -> false);
-    cluster.runUntil(Simulation.PROGRESS_TIMEOUT, "the key of " + replica.getPrincipal() + " is replaced", replacement::isDone);
+    cluster.runUntil(
+        Simulation.PROGRESS_TIMEOUT,
+        "the key of " + replica.getPrincipal() + " is replaced",
+        replacement::isDone);
     countEvent("replaced_keys");
   }
 
@@ -121,7 +137,11 @@ final class RestoreSimulation {
       }
     }
     if (sampler.drawPercent(70)) {
-      cluster.getQueue().schedule(sampler.drawPercent(30) ? 0 : sampler.drawUniformNanos(durationNanos), cluster.getConsumer()::kill);
+      cluster
+          .getQueue()
+          .schedule(
+              sampler.drawPercent(30) ? 0 : sampler.drawUniformNanos(durationNanos),
+              cluster.getConsumer()::kill);
     }
     SimulatedNetwork.FrameFilter filter = drawGroupIsolation(durationNanos);
     cluster.getNetwork().addFilter(filter);
@@ -130,7 +150,9 @@ final class RestoreSimulation {
     repairFaults.run();
   }
 
-  /** A group that hears no other group keeps its reservations, although their commits are certified. */
+  /**
+   * A group that hears no other group keeps its reservations, although their commits are certified.
+   */
   private SimulatedNetwork.FrameFilter drawGroupIsolation(long durationNanos) {
     List<Integer> isolated = sampler.selectItems(groups, sampler.selectOne(0, 1, 1, 2));
     long startNanos = cluster.getQueue().getNowNanos() + sampler.drawUniformNanos(durationNanos);
@@ -152,7 +174,9 @@ final class RestoreSimulation {
     return () -> {
       faults.repairFaults();
       // The skews of successive schedules would add up to more than the clock tolerance.
-      cluster.listNodes().forEach(node -> node.getHost().moveClock(-node.getHost().getClockOffsetMs()));
+      cluster
+          .listNodes()
+          .forEach(node -> node.getHost().moveClock(-node.getHost().getClockOffsetMs()));
     };
   }
 
@@ -183,7 +207,8 @@ final class RestoreSimulation {
   private List<Integer> restartGroups() {
     List<Integer> victims = sampler.selectItems(groups, sampler.selectOne(1, 1, 1, 2, 2, 3));
     for (int group : victims) {
-      countEvent(backups.get(group).restartGroup() ? "restarts_from_survivors" : "restarts_with_loss");
+      countEvent(
+          backups.get(group).restartGroup() ? "restarts_from_survivors" : "restarts_with_loss");
     }
     if (cluster.getMembership().getConfig().getProtocolVersion() != ProtocolVersion.LATEST) {
       countEvent("restores_before_the_upgrade");
@@ -227,8 +252,10 @@ final class RestoreSimulation {
         return replica;
       }
       Position position = cluster.getConsumer().getPosition(group);
-      if (operator.hasExternalService() && !position.equals(Position.parseReceipt(chain.getLast().getReceipt().toByteArray()))) {
-        return "the consumer is at %s, and its group at sequence=%d".formatted(position, chain.size());
+      if (operator.hasExternalService()
+          && !position.equals(Position.parseReceipt(chain.getLast().getReceipt().toByteArray()))) {
+        return "the consumer is at %s, and its group at sequence=%d"
+            .formatted(position, chain.size());
       }
     }
     return null;

@@ -1,39 +1,41 @@
 package dev.fenceline.testkit.simulation;
 
-import java.util.ArrayList;
-import dev.fenceline.client.Branch;
 import com.google.protobuf.ByteString;
+import dev.fenceline.admin.receipt.CertificateSource;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.client.CertificateFormat;
-import dev.fenceline.admin.receipt.CertificateSource;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import dev.fenceline.client.DecisionId;
-import dev.fenceline.protocol.wire.DecisionKey;
-import dev.fenceline.client.DecisionListener;
-import dev.fenceline.protocol.crypto.Digests;
-import java.time.Duration;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.client.FencelineClient;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import dev.fenceline.client.Outcome;
-import dev.fenceline.protocol.effect.PartCodec;
-import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
-import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.util.stream.Stream;
+
 /**
- * Planners that commit, repeat, contest, abort and compensate decisions, and save their certificates
- * and histories. No two effects are equal, so the oracle recognizes one under any decision.
+ * Planners that commit, repeat, contest, abort and compensate decisions, and save their
+ * certificates and histories. No two effects are equal, so the oracle recognizes one under any
+ * decision.
  */
 final class RestoreWorkload {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   private record SavedBranch(DecisionKey decision, ByteString branchId, List<Effect> effects) {}
+
+  private record PendingCall(CompletableFuture<?> result, SimulatedProcess process) {}
 
   private record Submission(DecisionId id, List<Branch> branches) {}
 
@@ -61,7 +63,8 @@ final class RestoreWorkload {
 
     @Override
     public void visitBranches(BranchVisitor visitor) {
-      branches.forEach(saved -> visitor.visitBranch(saved.decision(), saved.branchId(), saved.effects()));
+      branches.forEach(
+          saved -> visitor.visitBranch(saved.decision(), saved.branchId(), saved.effects()));
     }
   }
 
@@ -74,10 +77,14 @@ final class RestoreWorkload {
   private final List<Submission> submissions = new ArrayList<>();
   private final List<Certificate> certificates = new ArrayList<>();
   private final List<SavedBranch> savedBranches = new ArrayList<>();
-  private final Map<CompletableFuture<?>, SimulatedProcess> calls = new LinkedHashMap<>();
+  private final List<PendingCall> calls = new ArrayList<>();
   private int effectCount;
 
-  RestoreWorkload(SimulatedCluster cluster, RandomSampler sampler, RestoreOracle oracle, Consumer<String> countEvent) {
+  RestoreWorkload(
+      SimulatedCluster cluster,
+      RandomSampler sampler,
+      RestoreOracle oracle,
+      Consumer<String> countEvent) {
     this.cluster = cluster;
     this.sampler = sampler;
     this.oracle = oracle;
@@ -103,14 +110,15 @@ final class RestoreWorkload {
   }
 
   boolean isIdle() {
-    calls.entrySet().removeIf(call -> call.getKey().isDone() || !call.getValue().isAlive());
+    calls.removeIf(call -> call.result().isDone() || !call.process().isAlive());
     return calls.isEmpty();
   }
 
   private void startOperation() {
-    ClientNode node = cluster.getCoordinator(sampler.drawIndex(cluster.getPlan().coordinatorCount()));
+    ClientNode node =
+        cluster.getCoordinator(sampler.drawIndex(cluster.getPlan().coordinatorCount()));
     if (node.isRunning()) {
-      calls.put(startCall(node.getClient()), node.getProcess());
+      calls.add(new PendingCall(startCall(node.getClient()), node.getProcess()));
     }
   }
 
@@ -118,7 +126,9 @@ final class RestoreWorkload {
     if (!submissions.isEmpty() && sampler.drawPercent(compensationPercent)) {
       DecisionId original = sampler.selectItem(submissions).id();
       cluster.getTrace().recordEvent(() -> "COMPENSATE " + original.name());
-      return client.compensate(original).thenAccept(compensation -> compensation.outcome().ifPresent(this::saveOutcome));
+      return client
+          .compensate(original)
+          .thenAccept(compensation -> compensation.outcome().ifPresent(this::saveOutcome));
     }
     if (submissions.isEmpty() || sampler.drawPercent(60)) {
       DecisionId id = client.createDecisionId(drawZone(), "decision-" + submissions.size());
@@ -133,15 +143,29 @@ final class RestoreWorkload {
     };
   }
 
-  private CompletableFuture<?> commitBranches(FencelineClient client, DecisionId id, List<Branch> branches) {
-    return client.commit(id, branches, CALL_TIMEOUT, sampler.selectOne(CertificateFormat.values()), DecisionListener.NONE).thenAccept(this::saveOutcome);
+  private CompletableFuture<?> commitBranches(
+      FencelineClient client, DecisionId id, List<Branch> branches) {
+    return client
+        .commit(
+            id,
+            branches,
+            CALL_TIMEOUT,
+            sampler.selectOne(CertificateFormat.values()),
+            DecisionListener.NONE)
+        .thenAccept(this::saveOutcome);
   }
 
   private void saveOutcome(Outcome outcome) {
-    cluster.getTrace().recordEvent(() -> "OUTCOME " + outcome.getClass().getSimpleName() + " of " + outcome.decision());
+    cluster
+        .getTrace()
+        .recordEvent(
+            () -> "OUTCOME " + outcome.getClass().getSimpleName() + " of " + outcome.decision());
     if (outcome instanceof Outcome.Certified certified) {
       certificates.add(certified.certificate());
-      countEvent.accept(outcome.decision().isCompensation() ? "compensations" : "certificates_of_format_" + certified.certificate().getFormatVersion());
+      countEvent.accept(
+          outcome.decision().isCompensation()
+              ? "compensations"
+              : "certificates_of_format_" + certified.certificate().getFormatVersion());
     }
   }
 
@@ -154,9 +178,11 @@ final class RestoreWorkload {
       for (int group = 0; group < cluster.getPlan().groupCount(); group++) {
         if ((groupMask & (1 << group)) != 0) {
           String zone = ClusterPlan.getZone(group);
-          List<Effect> part = Stream.generate(() -> drawEffect(zone)).limit(sampler.selectOne(1, 1, 2, 3)).toList();
+          List<Effect> part =
+              Stream.generate(() -> drawEffect(zone)).limit(sampler.selectOne(1, 1, 2, 3)).toList();
           effects.addAll(part);
-          candidate.addParts(Restores.describePart(group, ByteString.copyFrom(PartCodec.encodePart(part))));
+          candidate.addParts(
+              Restores.describePart(group, ByteString.copyFrom(PartCodec.encodePart(part))));
         }
       }
       ByteString branchId = Digests.computeBranchId(id.toKey(), candidate.build());
@@ -178,9 +204,12 @@ final class RestoreWorkload {
     long start = 10L * sampler.drawIndex(20);
     return switch (sampler.drawIndex(6)) {
       case 0 -> new Effect.ExternalCommand(zone + "/crane-" + index, "command-" + number);
-      case 1, 2 -> new Effect.AcquireLease(zone + "/berth-" + index, start, start + 10, "vessel-" + number);
+      case 1, 2 ->
+          new Effect.AcquireLease(zone + "/berth-" + index, start, start + 10, "vessel-" + number);
       case 3 -> new Effect.PostLedgerLine(zone + "/account-" + index, -number, 0, "");
-      default -> new Effect.PostLedgerLine(zone + "/account-" + index, number, Effect.PostLedgerLine.NO_MINIMUM, "");
+      default ->
+          new Effect.PostLedgerLine(
+              zone + "/account-" + index, number, Effect.PostLedgerLine.NO_MINIMUM, "");
     };
   }
 }

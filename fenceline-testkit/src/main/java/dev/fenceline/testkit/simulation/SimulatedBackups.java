@@ -1,21 +1,23 @@
 package dev.fenceline.testkit.simulation;
 
-import java.util.ArrayList;
-import dev.fenceline.protocol.wire.BlockResults;
 import com.google.protobuf.ByteString;
-import java.util.List;
+import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.LogRecord;
-import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.MemoryStateStore;
+import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.backup.PreparedBlocks;
 import dev.fenceline.server.storage.backup.RestartChoice;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
-import dev.fenceline.engine.StoredHistory;
-import java.util.stream.Stream;
 import dev.fenceline.testkit.simulation.invariant.Violations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** The backups of one group, and its restarts from them by the production {@link RestartChoice}. */
 final class SimulatedBackups {
-  private record Backup(List<ByteString> records, MemoryStateStore state, List<BlockResults> chain) {}
+  private record Backup(
+      List<ByteString> records, MemoryStateStore state, List<BlockResults> chain) {}
 
   private final SimulatedCluster cluster;
   private final RandomSampler sampler;
@@ -24,7 +26,8 @@ final class SimulatedBackups {
   private final List<RestartChoice.Input<Backup>> backups = new ArrayList<>();
   private long keptSequence = Long.MAX_VALUE;
 
-  SimulatedBackups(SimulatedCluster cluster, RandomSampler sampler, RestoreOracle oracle, int group) {
+  SimulatedBackups(
+      SimulatedCluster cluster, RandomSampler sampler, RestoreOracle oracle, int group) {
     this.cluster = cluster;
     this.sampler = sampler;
     this.oracle = oracle;
@@ -32,7 +35,9 @@ final class SimulatedBackups {
   }
 
   void createBackup() {
-    sampler.selectItems(listIntactReplicas(), 1).forEach(replica -> backups.add(copyReplica(replica, List.of())));
+    sampler
+        .selectItems(listIntactReplicas(), 1)
+        .forEach(replica -> backups.add(copyReplica(replica, List.of())));
   }
 
   /** Restarts the group, and returns whether final backups have kept every commit. */
@@ -40,27 +45,38 @@ final class SimulatedBackups {
     List<RestartChoice.Input<Backup>> inputs = new ArrayList<>();
     inputs.add(sampler.drawPercent(30) ? backups.getLast() : sampler.selectItem(backups));
     if (keptSequence == Long.MAX_VALUE && sampler.drawPercent(20)) {
-      for (ReplicaNode survivor : sampler.selectItems(listIntactReplicas(), sampler.selectOne(1, 3, 4))) {
+      for (ReplicaNode survivor :
+          sampler.selectItems(listIntactReplicas(), sampler.selectOne(1, 3, 4))) {
         inputs.add(copyReplica(survivor, List.of(survivor.getPrincipal().index())));
       }
     }
-    RestartChoice<Backup> choice = RestartChoice.chooseBackup(inputs, cluster.getMembership().getConfig().log(), group);
+    RestartChoice<Backup> choice =
+        RestartChoice.chooseBackup(inputs, cluster.getMembership().getConfig().log(), group);
     keptSequence = choice.getKeptSequence();
     long restartEpoch = cluster.getTrueTimeMillis();
-    String description = "group=%d keeps sequence=%d of %d in restart_epoch=%d".formatted(group, keptSequence, oracle.getChain(group).size(), restartEpoch);
+    String description =
+        "group=%d keeps sequence=%d of %d in restart_epoch=%d"
+            .formatted(group, keptSequence, oracle.getChain(group).size(), restartEpoch);
     cluster.getTrace().recordEvent(() -> "RESTORE " + description);
     if (choice.keepsPreparedBlocks() && keptSequence < oracle.getChain(group).size()) {
-      cluster.reportViolation(Violations.Invariant.AGREEMENT, "with 3 final backups, " + description);
+      cluster.reportViolation(
+          Violations.Invariant.AGREEMENT, "with 3 final backups, " + description);
     }
     Backup backup = choice.input().backup();
     oracle.observeRestore(group, restartEpoch, backup.chain());
     cluster.getMonitor().forgetCheckpoints(group);
     List<LogRecord> records =
         backup.records().stream()
-            .flatMap(record -> choice.keepsPreparedBlocks() ? Stream.of(record) : PreparedBlocks.removeCertificate(choice.input().log(), record).stream())
+            .flatMap(
+                record ->
+                    choice.keepsPreparedBlocks()
+                        ? Stream.of(record)
+                        : PreparedBlocks.removeCertificate(choice.input().log(), record).stream())
             .map(LogSummary::parseRecord)
             .toList();
-    cluster.listReplicas(group).forEach(replica -> replica.restoreBackup(records, backup.state(), restartEpoch));
+    cluster
+        .listReplicas(group)
+        .forEach(replica -> replica.restoreBackup(records, backup.state(), restartEpoch));
     cluster.listReplicas(group).forEach(Node::start);
     return choice.keepsPreparedBlocks();
   }
@@ -89,6 +105,9 @@ final class SimulatedBackups {
     for (ByteString record : records) {
       summary = summary.addRecord(record);
     }
-    return new RestartChoice.Input<>(new Backup(records, copyState(replica), List.copyOf(oracle.getChain(group))), summary, finalIndexes);
+    return new RestartChoice.Input<>(
+        new Backup(records, copyState(replica), List.copyOf(oracle.getChain(group))),
+        summary,
+        finalIndexes);
   }
 }

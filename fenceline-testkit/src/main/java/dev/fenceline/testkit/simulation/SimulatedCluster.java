@@ -1,6 +1,5 @@
 package dev.fenceline.testkit.simulation;
 
-import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
@@ -18,6 +17,7 @@ import dev.fenceline.testkit.simulation.invariant.Violations;
 import dev.fenceline.testkit.simulation.world.EventQueue;
 import dev.fenceline.testkit.simulation.world.SignatureRegistry;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import dev.fenceline.testkit.simulation.world.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -282,8 +282,10 @@ public final class SimulatedCluster {
   public @Nullable String findUnsettledNode() {
     for (int group = 0; group < plan.groupCount(); group++) {
       long headSequence = monitor.getState().getChain(group).size();
-String replica = findUnsettledReplica(group, headSequence);
-if (replica != null) {return replica;}
+      String replica = findUnsettledReplica(group, headSequence);
+      if (replica != null) {
+        return replica;
+      }
       if (consumer.getSequence(group) != headSequence) {
         return "the consumer of group=%d is at sequence=%d of %d"
             .formatted(group, consumer.getSequence(group), headSequence);
@@ -293,25 +295,26 @@ if (replica != null) {return replica;}
   }
 
   @Nullable String findUnsettledReplica(int group, long headSequence) {
-      for (ReplicaNode replica : listHonestReplicas(group)) {
-        ReplicaStatus status =
-            replica.isRunning() ? replica.getStatus() : ReplicaStatus.getDefaultInstance();
-        if (status.getState() != ReplicaState.ACTIVE
-            || status.getCommittedSequence() != headSequence
-            || status.getReservationCount() > 0) {
-          return "%s is %s in epoch=%d at sequence=%d of %d with reservation_count=%d"
-              .formatted(
-                  replica.getPrincipal(),
-                  status.getState(),
-                  status.getEpoch(),
-                  status.getCommittedSequence(),
-                  headSequence,
-                  status.getReservationCount());
-        }
-        if (status.getMissingHistoryBlockCount() > 0) {
-          return "%s has missing_history_block_count=%d"
-              .formatted(replica.getPrincipal(), status.getMissingHistoryBlockCount());
-        }
+    for (ReplicaNode replica : listHonestReplicas(group)) {
+      ReplicaStatus status =
+          replica.isRunning() ? replica.getStatus() : ReplicaStatus.getDefaultInstance();
+      if (status.getState() != ReplicaState.ACTIVE
+          || status.getCommittedSequence() != headSequence
+          || status.getReservationCount() > 0) {
+        return "%s is %s in epoch=%d at sequence=%d of %d with reservation_count=%d"
+            .formatted(
+                replica.getPrincipal(),
+                status.getState(),
+                status.getEpoch(),
+                status.getCommittedSequence(),
+                headSequence,
+                status.getReservationCount());
       }
-return null;}
+      if (status.getMissingHistoryBlockCount() > 0) {
+        return "%s has missing_history_block_count=%d"
+            .formatted(replica.getPrincipal(), status.getMissingHistoryBlockCount());
+      }
+    }
+    return null;
+  }
 }

@@ -1,36 +1,39 @@
 package dev.fenceline.testkit.simulation;
 
-import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
-import java.util.concurrent.CompletableFuture;
-import dev.fenceline.protocol.runtime.Connection;
-import java.time.Duration;
-import dev.fenceline.protocol.runtime.Endpoint;
-import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.admin.GroupStatuses;
-import dev.fenceline.client.stream.GroupStream;
-import java.io.IOException;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.wire.LedgerRecordPage;
-import dev.fenceline.protocol.wire.LedgerRecordQuery;
-import dev.fenceline.protocol.wire.LedgerStatus;
-import java.util.List;
-import dev.fenceline.protocol.wire.MembershipChange;
-import dev.fenceline.protocol.config.MembershipChanges;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
 import dev.fenceline.admin.restore.PageListener;
+import dev.fenceline.admin.restore.RecoveryAccess;
+import dev.fenceline.client.stream.GroupStream;
+import dev.fenceline.client.stream.StreamConsumer;
+import dev.fenceline.client.stream.StreamPosition;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
-import dev.fenceline.admin.restore.RecoveryAccess;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
-import dev.fenceline.client.stream.StreamConsumer;
-import dev.fenceline.client.stream.StreamPosition;
-/** The operator's process. Each wait runs the simulation, and the process can die at any of them. */
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's process. Each wait runs the simulation, and the process can die at any of them.
+ */
 final class SimulatedRecoveryAccess implements RecoveryAccess {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
@@ -75,19 +78,30 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
    * @param records by group; empty if the external service is unreachable
    * @param stepLimit the number of waits and membership changes after which the process is killed
    */
-  SimulatedRecoveryAccess(SimulatedCluster cluster, MembershipOperator membership, List<SimulatedRecord> records, int stepLimit, Runnable onPlanSigned) {
+  SimulatedRecoveryAccess(
+      SimulatedCluster cluster,
+      MembershipOperator membership,
+      List<SimulatedRecord> records,
+      int stepLimit,
+      Runnable onPlanSigned) {
     this.cluster = cluster;
     this.membership = membership;
     this.records = records;
     this.onPlanSigned = onPlanSigned;
     remainingStepCount = stepLimit;
     random = cluster.splitRandom();
-    verifier = new CertificateVerifier(cluster.getMembership(), cluster.createKeyring(Principal.OPERATOR));
-    cluster.getOperator().setEndpointWrapper(
-        (environment, client) -> {
-          streams = new StreamConsumer(environment, fork -> cluster.recordAlarm(Principal.OPERATOR, fork.evidence()));
-          return new SharedEndpoint(client, streams);
-        });
+    verifier =
+        new CertificateVerifier(cluster.getMembership(), cluster.createKeyring(Principal.OPERATOR));
+    cluster
+        .getOperator()
+        .setEndpointWrapper(
+            (environment, client) -> {
+              streams =
+                  new StreamConsumer(
+                      environment,
+                      fork -> cluster.recordAlarm(Principal.OPERATOR, fork.evidence()));
+              return new SharedEndpoint(client, streams);
+            });
     cluster.getOperator().changeOptions(options -> options.withTimeout(TIMEOUT));
     fetchMembership();
   }
@@ -108,7 +122,8 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
 
   /** The operator has saved the receipts of every expired key set. */
   @Override
-  public CertificateVerifier.CertifiedResult verifySavedCertificate(Certificate certificate) throws InvalidCertificateException {
+  public CertificateVerifier.CertifiedResult verifySavedCertificate(Certificate certificate)
+      throws InvalidCertificateException {
     return verifier.withoutPins().verifyAnyFormat(certificate);
   }
 
@@ -132,12 +147,18 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
     cluster.runUntil(
         Simulation.PROGRESS_TIMEOUT,
         "group=" + group + " applies every membership change",
-        () -> GroupStatuses.countApplied(membership.readStatuses(group), verifier.getConfig().getGeneration()) >= Quorums.QUORUM);
+        () ->
+            GroupStatuses.countApplied(
+                    membership.readStatuses(group), verifier.getConfig().getGeneration())
+                >= Quorums.QUORUM);
   }
 
   @Override
   public void fetchMembership() {
-    cluster.getOperator().getProcess().receiveChanges(verifier.getConfig().log().listChangesAfter(0));
+    cluster
+        .getOperator()
+        .getProcess()
+        .receiveChanges(verifier.getConfig().log().listChangesAfter(0));
     cluster.runFor(Duration.ZERO);
   }
 
@@ -151,7 +172,8 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
   }
 
   @Override
-  public int publishChange(MembershipChange.Builder change, int recoveryGeneration) throws IOException {
+  public int publishChange(MembershipChange.Builder change, int recoveryGeneration)
+      throws IOException {
     if (verifier.getConfig().log().getRecoveryGeneration() != recoveryGeneration) {
       throw new IOException("recovery_generation=" + recoveryGeneration + " is outdated");
     }
@@ -179,7 +201,11 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
     PageListener listener = new PageListener(afterSequence);
     CompletableFuture<GroupStream> stream = new CompletableFuture<>();
     SimulatedProcess process = cluster.getOperator().getProcess();
-    process.execute(() -> stream.complete(Objects.requireNonNull(streams).subscribe(group, StreamPosition.afterSequence(afterSequence), listener)));
+    process.execute(
+        () ->
+            stream.complete(
+                Objects.requireNonNull(streams)
+                    .subscribe(group, StreamPosition.afterSequence(afterSequence), listener)));
     try {
       return awaitResult(listener.getPage());
     } finally {

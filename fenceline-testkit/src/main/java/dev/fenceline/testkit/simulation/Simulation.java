@@ -1,6 +1,5 @@
 package dev.fenceline.testkit.simulation;
 
-import java.util.function.Supplier;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RulesVersion;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster under a workload and faults, then the repair and a demand for progress. */
@@ -75,14 +75,16 @@ public final class Simulation {
     return runAndReport(seed, simulation.cluster, simulation::runPhases, simulation::countEvents);
   }
 
-  private static Report runAndReport(long seed, SimulatedCluster cluster, Runnable run, Supplier<Map<String, Long>> countEvents) {
+  private static Report runAndReport(
+      long seed, SimulatedCluster cluster, Runnable run, Supplier<Map<String, Long>> countEvents) {
     Violations violations = cluster.getMonitor().getViolations();
     try {
       run.run();
     } catch (RuntimeException exception) {
       violations.reportException(exception);
     }
-    return new Report(seed, violations.getFirst(), cluster.getTrace().getFingerprint(), countEvents.get());
+    return new Report(
+        seed, violations.getFirst(), cluster.getTrace().getFingerprint(), countEvents.get());
   }
 
   private void scheduleChanges(long durationNanos) {

@@ -51,7 +51,16 @@ public enum SwarmProfile {
 
   /** Groups that restart from backups. See {@link RestoreSimulation}. */
   RESTORE(
-      List.of(Fault.KILL, Fault.GROUP_POWER_LOSS, Fault.PAUSE, Fault.PARTIAL_PARTITION, Fault.SLOW_LINKS, Fault.FRAME_LOSS, Fault.WIPED_DISK, Fault.HANDOVER, Fault.CLIENT_CRASH),
+      List.of(
+          Fault.KILL,
+          Fault.GROUP_POWER_LOSS,
+          Fault.PAUSE,
+          Fault.PARTIAL_PARTITION,
+          Fault.SLOW_LINKS,
+          Fault.FRAME_LOSS,
+          Fault.WIPED_DISK,
+          Fault.HANDOVER,
+          Fault.CLIENT_CRASH),
       List.of(Behavior.values()));
 
   private final List<Fault> faults;

@@ -61,7 +61,13 @@ final class SimulationTest {
                 "replica_reads",
                 "repeated_calls",
                 "groups_with_changed_faulty_set",
-                "snapshots_installed", "restore.audits", "restore.killed_commands", "restore.pinned_outcomes", "restore.part.repaired", "restore.part.no_history", "restore.restarts_from_survivors",
+                "snapshots_installed",
+                "restore.audits",
+                "restore.killed_commands",
+                "restore.pinned_outcomes",
+                "restore.part.repaired",
+                "restore.part.no_history",
+                "restore.restarts_from_survivors",
                 "pruned_checkpoints"));
     Arrays.stream(Fault.values())
         .forEach(fault -> expected.add("fault." + fault.name().toLowerCase(Locale.ROOT)));

@@ -1,23 +1,24 @@
 package dev.fenceline.testkit.simulation.invariant;
 
-import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.client.stream.AppliedCursor;
-import dev.fenceline.protocol.wire.BlockResults;
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.client.stream.AppliedCursor;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
-import dev.fenceline.client.delivery.DeliveredEffect;
-import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import dev.fenceline.protocol.wire.OutcomeKind;
-import dev.fenceline.protocol.wire.Result;
 import java.util.Set;
-import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
+
 /** The outcomes and the applied effects in one history of each group. */
 final class ChainContents {
   /** What identifies an outcome, whether it is certified or reconstructed. */
@@ -52,7 +53,9 @@ final class ChainContents {
         .forEach(this::addResult);
   }
 
-  /** The workload gives each effect its own amount, holder or command, which its reversal shares. */
+  /**
+   * The workload gives each effect its own amount, holder or command, which its reversal shares.
+   */
   static String formatEffectId(Effect effect, boolean isReversal) {
     return (isReversal ? "the reversal of " : "")
         + switch (effect) {
@@ -79,10 +82,13 @@ final class ChainContents {
 
   private void addApplied(Applied applied) {
     DecisionKey decision = applied.getDecision();
-    addOutcome(decision, new OutcomeId(OutcomeKind.COMMITTED, applied.getBranchId(), applied.getCommitTimestamp()));
+    addOutcome(
+        decision,
+        new OutcomeId(OutcomeKind.COMMITTED, applied.getBranchId(), applied.getCommitTimestamp()));
     for (DeliveredEffect delivered : AppliedCursor.decodeBranch(applied).effects()) {
       String id = formatEffectId(delivered.effect(), decision.getIsCompensation());
-      violations.check(effectIds.add(id), Invariant.AT_MOST_ONCE, "%s applied %s again", decision, id);
+      violations.check(
+          effectIds.add(id), Invariant.AT_MOST_ONCE, "%s applied %s again", decision, id);
       violations.check(
           effectIds.contains(formatEffectId(delivered.effect(), /* isReversal= */ false)),
           Invariant.ATOMICITY,
@@ -94,6 +100,12 @@ final class ChainContents {
 
   private void addOutcome(DecisionKey decision, OutcomeId outcome) {
     OutcomeId first = outcomes.computeIfAbsent(decision, _ -> outcome);
-    violations.check(first.equals(outcome), Invariant.KNOWN_OUTCOME, "%s is both %s and %s", decision, first, outcome);
+    violations.check(
+        first.equals(outcome),
+        Invariant.KNOWN_OUTCOME,
+        "%s is both %s and %s",
+        decision,
+        first,
+        outcome);
   }
 }

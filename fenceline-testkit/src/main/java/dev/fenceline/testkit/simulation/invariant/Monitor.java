@@ -1,6 +1,5 @@
 package dev.fenceline.testkit.simulation.invariant;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.engine.StoredHistory;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The invariants of one run. The simulated cluster reports every relevant event here. */
 public final class Monitor {
@@ -124,7 +124,9 @@ public final class Monitor {
 
   public void observeStatement(SignatureRegistry.Statement statement) {
     try {
-      if (restoreOracle == null) {votes.observeStatement(statement);}
+      if (restoreOracle == null) {
+        votes.observeStatement(statement);
+      }
     } catch (InvalidProtocolBufferException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -161,7 +163,10 @@ public final class Monitor {
     // A memory store allows one scan across key spaces.
     reader.scan(new byte[0], new byte[] {StateReader.OUTBOX_SPACE}, addRow);
     // The committed chain stands in for the results that the replica declares missing.
-    List<BlockResults> chain = restoreOracle == null ? state.getChain(replica.group()) : restoreOracle.getChain(replica.group());
+    List<BlockResults> chain =
+        restoreOracle == null
+            ? state.getChain(replica.group())
+            : restoreOracle.getChain(replica.group());
     long boundary = StoredHistory.readBoundary(reader);
     for (long missing = retainedSequence; missing < boundary; missing++) {
       addRow.visitRow(

@@ -1,36 +1,36 @@
 package dev.fenceline.testkit.simulation.invariant;
 
-import java.util.ArrayList;
-import dev.fenceline.protocol.wire.BlockResults;
 import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.config.ClusterConfig;
-import java.util.Collections;
-import dev.fenceline.protocol.wire.DecisionKey;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.testkit.simulation.invariant.ChainContents.OutcomeId;
+import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.function.IntFunction;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.fenceline.protocol.wire.OutcomeKind;
-import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.restore.Restores;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import dev.fenceline.protocol.wire.Verdict;
-import dev.fenceline.protocol.certificate.VoteCertificates;
-import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
-import dev.fenceline.testkit.simulation.invariant.ChainContents.OutcomeId;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a run with restores. It derives what must hold from the committed blocks and from the
@@ -84,7 +84,8 @@ public final class RestoreOracle {
     List<BlockResults> chain = chains.get(replica.group());
     int index = (int) receipt.getSequence() - 1;
     if (index < chain.size()
-        && Restores.getRestartEpoch(receipt) > Restores.getRestartEpoch(parseReceipt(chain.getLast().getReceipt()))) {
+        && Restores.getRestartEpoch(receipt)
+            > Restores.getRestartEpoch(parseReceipt(chain.getLast().getReceipt()))) {
       chain.subList(index, chain.size()).clear();
     }
     if (index == chain.size()) {
@@ -98,7 +99,9 @@ public final class RestoreOracle {
         receipt.getSequence());
   }
 
-  /** {@code backupChain} is the group's history at the time of the backup, which may end earlier. */
+  /**
+   * {@code backupChain} is the group's history at the time of the backup, which may end earlier.
+   */
   public void observeRestore(int group, long restartEpoch, List<BlockResults> backupChain) {
     checkSafety();
     chains.set(group, new ArrayList<>(backupChain));
@@ -111,12 +114,15 @@ public final class RestoreOracle {
    *
    * @param readRecord returns the blocks of a group that the external service can show
    */
-  public void observePlan(IntFunction<List<BlockResults>> readRecord, Map<Certificate, Verdict> files) {
-    List<List<BlockResults>> records = unplannedEpochs.keySet().stream().map(readRecord::apply).toList();
+  public void observePlan(
+      IntFunction<List<BlockResults>> readRecord, Map<Certificate, Verdict> files) {
+    List<List<BlockResults>> records =
+        unplannedEpochs.keySet().stream().map(readRecord::apply).toList();
     ChainContents kept = new ChainContents(violations, chains);
     ChainContents recorded = new ChainContents(violations, records);
     knownOutcomes.clear();
-    Stream.of(pinnedOutcomes, kept.outcomes, recorded.outcomes).forEach(source -> source.forEach(this::addKnownOutcome));
+    Stream.of(pinnedOutcomes, kept.outcomes, recorded.outcomes)
+        .forEach(source -> source.forEach(this::addKnownOutcome));
     files.forEach(
         (certificate, verdict) -> {
           if (VoteCertificates.splitCertificate(certificate).stream().noneMatch(this::isDropped)) {
@@ -131,7 +137,9 @@ public final class RestoreOracle {
             pinnedOutcomes.put(decision, outcome);
           }
         });
-    records.stream().flatMap(List::stream).forEach(block -> reinstatedReceipts.add(block.getReceipt()));
+    records.stream()
+        .flatMap(List::stream)
+        .forEach(block -> reinstatedReceipts.add(block.getReceipt()));
     unplannedEpochs.forEach(
         (group, restartEpoch) -> {
           Set<ByteString> surviving = new HashSet<>(reinstatedReceipts);
@@ -147,14 +155,24 @@ public final class RestoreOracle {
 
   private void addKnownOutcome(DecisionKey decision, OutcomeId outcome) {
     OutcomeId first = knownOutcomes.computeIfAbsent(decision, _ -> outcome);
-    violations.check(first.equals(outcome), Invariant.KNOWN_OUTCOME, "the sources have %s as both %s and %s", decision, first, outcome);
+    violations.check(
+        first.equals(outcome),
+        Invariant.KNOWN_OUTCOME,
+        "the sources have %s as both %s and %s",
+        decision,
+        first,
+        outcome);
   }
 
   private boolean isDropped(Certificate certificate) {
     ByteString bytes = certificate.getProof().getReceipts(0);
     Receipt receipt = parseReceipt(bytes);
     return cuts.stream()
-        .anyMatch(cut -> cut.group() == receipt.getGroup() && receipt.getEpoch() < cut.restartEpoch() && !cut.survivingReceipts().contains(bytes));
+        .anyMatch(
+            cut ->
+                cut.group() == receipt.getGroup()
+                    && receipt.getEpoch() < cut.restartEpoch()
+                    && !cut.survivingReceipts().contains(bytes));
   }
 
   private static Receipt parseReceipt(ByteString bytes) {
@@ -172,41 +190,60 @@ public final class RestoreOracle {
 
   public void observeDelivery(DeliveredBranch branch) {
     for (DeliveredEffect delivered : branch.effects()) {
-      String id = ChainContents.formatEffectId(delivered.effect(), branch.decision().isCompensation());
-      violations.check(deliveredEffectIds.add(id), Invariant.AT_MOST_ONCE, "the consumer received %s again", id);
+      String id =
+          ChainContents.formatEffectId(delivered.effect(), branch.decision().isCompensation());
+      violations.check(
+          deliveredEffectIds.add(id), Invariant.AT_MOST_ONCE, "the consumer received %s again", id);
     }
   }
 
   private ChainContents checkSafety() {
     ChainContents contents = new ChainContents(violations, chains);
     knownOutcomes.forEach(
-        (decision, known) -> checkOutcome(decision, known, contents.outcomes.getOrDefault(decision, known)));
+        (decision, known) ->
+            checkOutcome(decision, known, contents.outcomes.getOrDefault(decision, known)));
     violations.throwFirst();
     return contents;
   }
 
-  /** Requires that no group is suspended or has a reservation, and that any consumer has caught up. */
+  /**
+   * Requires that no group is suspended or has a reservation, and that any consumer has caught up.
+   */
   public void checkSettledState(boolean hasConsumer) {
     ChainContents contents = checkSafety();
     Stream.of(knownOutcomes, contents.outcomes)
-        .forEach(source -> source.forEach((decision, known) -> checkOutcome(decision, known, contents.verdicts.get(decision))));
+        .forEach(
+            source ->
+                source.forEach(
+                    (decision, known) ->
+                        checkOutcome(decision, known, contents.verdicts.get(decision))));
     contents.verdicts.forEach(
         (decision, outcome) ->
-            effectsByBranchId.getOrDefault(outcome.branchId(), List.of()).forEach(effect -> checkEffect(contents, decision, effect)));
+            effectsByBranchId
+                .getOrDefault(outcome.branchId(), List.of())
+                .forEach(effect -> checkEffect(contents, decision, effect)));
     if (hasConsumer) {
       Stream.concat(contents.effectIds.stream(), deliveredEffectIds.stream())
-          .forEach(id -> violations.check(
-              contents.effectIds.contains(id) && deliveredEffectIds.contains(id),
-              Invariant.VISIBILITY,
-              "%s is only %s",
-              id,
-              deliveredEffectIds.contains(id) ? "delivered" : "applied"));
+          .forEach(
+              id ->
+                  violations.check(
+                      contents.effectIds.contains(id) && deliveredEffectIds.contains(id),
+                      Invariant.VISIBILITY,
+                      "%s is only %s",
+                      id,
+                      deliveredEffectIds.contains(id) ? "delivered" : "applied"));
     }
     violations.throwFirst();
   }
 
   private void checkOutcome(DecisionKey decision, OutcomeId known, @Nullable OutcomeId actual) {
-    violations.check(known.equals(actual), Invariant.KNOWN_OUTCOME, "a source has %s as %s, but it is %s", decision, known, actual == null ? "undecided" : actual);
+    violations.check(
+        known.equals(actual),
+        Invariant.KNOWN_OUTCOME,
+        "a source has %s as %s, but it is %s",
+        decision,
+        known,
+        actual == null ? "undecided" : actual);
   }
 
   private void checkEffect(ChainContents contents, DecisionKey decision, Effect effect) {
