@@ -112,6 +112,12 @@ final class HomeRequests {
     DecisionKey decision = request.getDecision();
     state.authorizer.checkHomeGroup(state.authorizer.checkDecision(decision));
     state.authorizer.checkGrant(sender, decision.getHome());
+    if (request.getIsDateImplicit()
+        && state.rules.followsRecoveryPlans()
+        && RepairIds.isRepair(decision)) {
+      // An abort on the current date would be certified, and leave the repair open.
+      throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.REPAIR_DATE_MISSING);
+    }
     RowKey decisionId = DecisionIndex.createDecisionId(decision);
     DecisionRow row = state.decisions.getRow(decisionId);
     Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision);

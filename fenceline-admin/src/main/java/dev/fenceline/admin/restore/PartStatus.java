@@ -59,9 +59,11 @@ public record PartStatus(int group, MissingPart missing, State state, String det
             RecoveryReport.describeDecision(missing.getDecision()),
             describeCause(),
             missing.hasRepair()
-                ? " (repair home=%s name=%s)"
+                ? " (repair home=%s name=%s date=%d)"
                     .formatted(
-                        Names.quote(missing.getRepair().getHome()), missing.getRepair().getName())
+                        Names.quote(missing.getRepair().getHome()),
+                        missing.getRepair().getName(),
+                        missing.getRepair().getDate())
                 : "");
   }
 }

@@ -132,7 +132,8 @@ final class RecoveryPlanner {
       if (planned.missing().hasRepair()) {
         missing.setRepair(planned.missing().getRepair());
       }
-      if (planned.restartEpoch() > suspended.resumedRestartEpoch()) {
+      if (planned.restartEpoch() > suspended.resumedRestartEpoch()
+          && !planned.missing().getIsInfeasible()) {
         missing.setPart(planned.missing().getPart());
       }
     } else if (!state.getIsPartMissing()

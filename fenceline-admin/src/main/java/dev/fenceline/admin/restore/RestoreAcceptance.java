@@ -5,6 +5,8 @@ import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.GroupPlan;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RecoveryPlan;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +110,9 @@ public final class RestoreAcceptance {
               : createPlan(heads, suspended, excludedGroups, report);
       if (plan != null) {
         PlanExecution execution = new PlanExecution(session, plan, heads);
-        report.addPlan(plan, execution.applyPlan());
+        List<PartStatus> statuses = execution.applyPlan();
+        recordInfeasibleRepairs(plan, statuses, heads.values());
+        report.addPlan(plan, statuses);
         execution.resumeGroups();
       }
       return report;
@@ -209,21 +214,51 @@ public final class RestoreAcceptance {
     if (report.isRefused()) {
       return null;
     }
+    RecoveryRecord.Builder recovery =
+        RecoveryRecord.newBuilder().addAllExcludedGroups(new TreeSet<>(excludedGroups));
+    suspended.forEach(head -> recovery.addRestores(describeRestore(head)));
+    publishPlan(plan, recovery, heads.values());
+    return plan;
+  }
+
+  private void publishPlan(
+      RecoveryPlan plan, RecoveryRecord.Builder recovery, Collection<Inspection> heads)
+      throws IOException {
     List<Receipt> storingGroups =
         Stream.concat(
-                suspended.stream(),
-                heads.values().stream()
-                    .filter(head -> !head.isSuspended())
-                    .limit(RUNNING_COPY_COUNT))
+                heads.stream().filter(Inspection::isSuspended),
+                heads.stream().filter(head -> !head.isSuspended()).limit(RUNNING_COPY_COUNT))
             .map(Inspection::receipt)
             .toList();
-    RecoveryRecord.Builder recovery =
-        new PlanStore(session, clusterRoot)
-            .storePlan(plan, storingGroups)
-            .addAllExcludedGroups(new TreeSet<>(excludedGroups));
-    suspended.forEach(head -> recovery.addRestores(describeRestore(head)));
+    recovery.mergeFrom(new PlanStore(session, clusterRoot).storePlan(plan, storingGroups).build());
     session.publishChange(MembershipChange.newBuilder().setRecovery(recovery));
-    return plan;
+  }
+
+  /**
+   * Signs {@code plan} again with its infeasible repairs flagged. The operator may replace those
+   * parts, and another backup can make them feasible.
+   */
+  private void recordInfeasibleRepairs(
+      RecoveryPlan plan, List<PartStatus> statuses, Collection<Inspection> heads)
+      throws IOException {
+    Map<Integer, Set<DecisionKey>> decisionsByGroup =
+        statuses.stream()
+            .filter(status -> status.state() == PartStatus.State.INFEASIBLE)
+            .collect(
+                Collectors.groupingBy(
+                    PartStatus::group,
+                    Collectors.mapping(
+                        status -> status.missing().getDecision(), Collectors.toSet())));
+    RecoveryPlan.Builder flagged = plan.toBuilder();
+    for (GroupPlan.Builder group : flagged.getGroupsBuilderList()) {
+      Set<DecisionKey> decisions = decisionsByGroup.getOrDefault(group.getGroup(), Set.of());
+      group.getMissingPartsBuilderList().stream()
+          .filter(missing -> decisions.contains(missing.getDecision()))
+          .forEach(missing -> missing.setIsInfeasible(true));
+    }
+    if (!flagged.build().equals(plan)) {
+      publishPlan(flagged.build(), session.getLog().listRecoveries().getLast().toBuilder(), heads);
+    }
   }
 
   /**

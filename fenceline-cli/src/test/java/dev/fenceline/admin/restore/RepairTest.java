@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
@@ -163,6 +165,49 @@ class RepairTest extends RecoveryTestBase {
         .withMessageContaining("group=1 was restored");
 
     assertThat(readBalance(0)).isZero();
+  }
+
+  @Test
+  void repairsNoReplacedPartThatAnOlderBackupMakesFeasible() throws IOException {
+    planner.commitEffects(0, false, createLease(0, 0));
+    planner.commitEffects(0, false, RELEASE);
+    Planner.Run booking = planner.commitEffects(0, false, createLease(0, 1), createLine(0));
+    restoreGroup(0, 1);
+    assertThat(resumeGroups(saveHistory(booking)).summary()).contains("infeasible");
+    Planner.Run replacement = planner.commitEffects(0, false, createLine(0));
+    loseGroups(0);
+
+    assertThat(resumeGroups(saveHistory(booking, replacement)).missingNames())
+        .containsExactly(booking.getDecision().getName());
+
+    assertThat(readBalance(0)).isOne();
+  }
+
+  @Test
+  void abortsARepairOnlyWithItsDate() throws IOException {
+    planner.decisionAgeSeconds = 120;
+    Planner.Run run = planner.commitEffects(1, false, createLine(0));
+    loseGroups(0);
+    resumeGroups(List.of());
+    DecisionKey repair =
+        RepairIds.createRepairId(cluster.config, run.getDecision(), 0).orElseThrow();
+    Request.Builder request = Request.newBuilder();
+    request
+        .getAbortBuilder()
+        .setDecision(repair.toBuilder().setDate(repair.getDate() + 120))
+        .setIsDateImplicit(true);
+
+    assertThat(
+            cluster
+                .executeRequest(0, Principal.ofCoordinator(0), request)
+                .getFirst()
+                .result()
+                .hasRefused())
+        .isTrue();
+
+    request.getAbortBuilder().setDecision(repair).setIsDateImplicit(false);
+    cluster.executeRequest(0, Principal.ofCoordinator(0), request);
+    assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.ABORTED);
   }
 
   @Test

@@ -252,7 +252,7 @@ class RestoreAcceptanceTest extends RecoveryTestBase {
 
     assertRefused(
         planner.writeHistory(directory, recordedCount == 0 ? List.of(run) : List.of(), false),
-        "another block at sequence=2 than the backup holds; restore the group again without");
+        "another block at sequence=2 than the backup holds; restore the group again from");
   }
 
   @Test
