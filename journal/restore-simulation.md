@@ -21,3 +21,6 @@
 
 **What failed.** The first seeds found [a replica that could not load its state](bug-redo-log-after-a-restore.md). Two other failures were the harness's own.
 It checked for missing parts while the block that applied one had no commit proof yet, and it replaced an honest key beside two liars.
+
+**Open.** 3 of the first 2,000 restore seeds fail. Seeds 6044 and 30604 are a [known issue](../docs/known-issues.md). Seed 19064 appears to be the oracle's error:
+when several groups restart at once, it checks a backup's chain before the first new block has cut it at the restore point.
