@@ -24,6 +24,7 @@ import dev.fenceline.protocol.wire.Result;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A branch has parts in groups 0 and 1, but its reconstructed outcome may list only the second. */
 final class LostPartsTest extends ScriptedTestBase {
@@ -80,6 +81,27 @@ final class LostPartsTest extends ScriptedTestBase {
         assertThat(getFailureCode(applied)).isEqualTo(FencelineException.Code.EFFECTS_LOST);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A group that has pruned the date cannot say that it had no part",
+      withExceptions = AssertionError.class)
+  void compensatesAnIncompleteOutcomeAfterAnUninvolvedGroupHasPrunedItsDate() {
+    var compensation = client.compensate(ID);
+    answerOutcome(INCOMPLETE);
+
+    home.answerReads(LOST.toBuilder(), ALL);
+    remote.answerReads(createApplied(1).toBuilder(), ALL);
+    cluster
+        .groups
+        .get(2)
+        .answerReads(
+            Answer.newBuilder()
+                .setRefusal(Refusal.newBuilder().setCode(ErrorCode.DATE_OUT_OF_RETENTION)),
+            ALL);
+
+    assertThat(compensation).isNotCompletedExceptionally();
   }
 
   @Test
