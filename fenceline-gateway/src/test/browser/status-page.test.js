@@ -96,32 +96,6 @@ function signalMembers(members, signal) {
   for (const { pid } of members) if (pid !== null) process.kill(pid, signal);
 }
 
-/**
- * Ends a launch without an outcome, as 2 idle minutes do: a commit that times out fixes its
- * branches, and one of them is then withdrawn from all launches.
- *
- * @type {(decision: object, launchId: string) => Promise<void>}
- */
-async function endLaunch(decision, launchId) {
-  const request = { ...decision, launch_id: launchId };
-  const branch = { effects: [{ op: "post_ledger_line", resource: "T01/quay-2/dues", amount: 1 }] };
-  const { branch_id } = await postJson("/v1/decisions/add-branch", { ...request, branch });
-  const { certificate } = await postJson("/v1/decisions/abort", { ...decision, name: "same-home" });
-  /** @type {{group: number, index: number, pid: number | null}[]} */
-  const replicas = JSON.parse(runCommand("cluster", "status", "--json")).replicas;
-  const followers = replicas.filter(({ group, index }) => group !== certificate.group && index > 3);
-  signalMembers(followers, "SIGSTOP");
-  try {
-    const commit = { ...request, branch_ids: [branch_id], timeout_ms: 100 };
-    await postJson("/v1/decisions/commit", commit, 504);
-  } finally {
-    signalMembers(followers, "SIGCONT");
-  }
-  const branches = [branch, createBranch("standby")];
-  await postJson("/v1/decisions/launch", { ...decision, branches });
-  await postJson("/v1/decisions/withdraw-branch", { ...decision, branch_id });
-}
-
 test("shows nothing without the right token", async (context) => {
   const page = await openPage(context, "wrong");
   await page.getByText("does not accept this token").waitFor();
@@ -165,8 +139,8 @@ test("lists added, withdrawn and expired branches, and a berth with 8 holds", as
   }
   await page.locator("#hot-resources").getByText("T01/quay-1/berth-9").waitFor();
   assert.equal(await results.nth(1).textContent(), "provisional");
-  await endLaunch(decision, launch.launch_id);
-  await results.nth(1).getByText("expired").waitFor();
+  // The page's polls do not count as requests, so the launch ends after 2 idle minutes.
+  await results.nth(1).getByText("expired").waitFor({ timeout: 150_000 });
 });
 
 test("shows the age of its data while the gateway hangs", async (context) => {

@@ -75,6 +75,7 @@ class ReplacementChecksIT extends ScriptedReplicasFixture {
             Base64.getEncoder().encodeToString(parent.toByteArray()),
             Base64.getEncoder().encodeToString(pinned.toByteArray())));
 
+    pruneBlocks(1);
     assertRefused("has a gap after sequence=0", "member", "rotate", "replica-0-0");
   }
 
