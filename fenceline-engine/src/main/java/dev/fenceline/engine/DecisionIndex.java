@@ -234,13 +234,13 @@ final class DecisionIndex {
     }
   }
 
+  /** A verdict can follow its attempt by any outage, and its caller may still be waiting for it. */
   void retainCommit(RowKey decisionId, Verdict verdict) {
     if (verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
-      retainCommit(
-          decisionId,
-          verdict.hasLastLeaseEnd()
-              ? verdict.getLastLeaseEnd()
-              : RetentionPolicy.UNKNOWN_LEASE_END);
+      long lastLeaseEnd =
+          verdict.hasLastLeaseEnd() ? verdict.getLastLeaseEnd() : RetentionPolicy.UNKNOWN_LEASE_END;
+      boolean isLate = DecisionIds.getDate(decisionId) < retention.getMinimumImplicitDate();
+      retainCommit(decisionId, Math.max(lastLeaseEnd, isLate ? retention.getTimeSeconds() : 0));
     }
   }
 

@@ -152,6 +152,11 @@ final class Retention {
     return Math.max(measuredTime.getTimeMs(), confirmedTime.getTimeMs() - maxLagMs);
   }
 
+  /** Returns the highest block time outside a pause. */
+  long getTimeSeconds() {
+    return timeMs / 1000;
+  }
+
   long getConfirmedTimeMs() {
     return confirmedTime.getTimeMs();
   }

@@ -89,6 +89,24 @@ class LeaseRetentionTest {
   }
 
   @Test
+  void keepsACommitForTheRetentionAfterAVerdictThatAnOutageHasDelayed() {
+    Attempt attempt =
+        createAttempt(cluster.createDecision(), postLine(HOME_ACCOUNT, 1), postLine(ACCOUNT, 1))
+            .setIsParallel(true)
+            .build();
+    cluster.commitAttempt(attempt);
+    cluster.reserveAttempt(1, attempt);
+    long verdictTime = START_TIME + 3 * RETENTION_SECONDS;
+    pruneAt(verdictTime);
+    DecisionOutcome outcome = commitInBothGroups(attempt).getOutcome();
+
+    pruneAt(verdictTime + RETENTION_SECONDS);
+
+    assertRetained(attempt.getDecision(), outcome, home, participant);
+    assertNoDecisionRows();
+  }
+
+  @Test
   void keepsACommitFor400DaysAtMost() {
     Attempt attempt = cluster.createAttempt(acquireLease(HOME_BERTH, 0, Long.MAX_VALUE));
     Reply verdict = cluster.commitAttempt(attempt);

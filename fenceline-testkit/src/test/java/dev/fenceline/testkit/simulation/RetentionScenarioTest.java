@@ -1,22 +1,22 @@
 package dev.fenceline.testkit.simulation;
-import dev.fenceline.testkit.byzantine.FaultyBehavior;
-import dev.fenceline.testkit.byzantine.Behavior;
-import dev.fenceline.protocol.config.MembershipChanges;
-import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.ProtocolVersion;
-import dev.fenceline.client.Compensation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.testkit.byzantine.Behavior;
+import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,35 +101,68 @@ final class RetentionScenarioTest {
   }
 
   @Test
-void keepsACommitOfVersion3AfterTheSwitchAlthoughTheLeaderCensorsAndADiskIsLost() {
-scenario = new Scenario(ClusterPlan.createDefault(2).withInitialVersion(ProtocolVersion.V3)
- .withSetting(Setting.RETENTION_SECONDS, 10).withSetting(Setting.DATE_GRANULARITY_SECONDS, 1)
- .withLiar(Principal.ofReplica(1, 0), FaultyBehavior.of(Behavior.CENSOR)));
-SimulatedCluster cluster = scenario.cluster;
-FencelineClient client = cluster.getCoordinator(0).getClient();
-Outcome.Committed booking = scenario.awaitCommit(client.commit(createImplicitId("booking"), List.of(Scenario.createLease("vessel", 0, 1))));
+  void keepsACommitOfVersion3AfterTheSwitchAlthoughTheLeaderCensorsAndADiskIsLost() {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(2)
+                .withInitialVersion(ProtocolVersion.V3)
+                .withSetting(Setting.RETENTION_SECONDS, 10)
+                .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1)
+                .withLiar(Principal.ofReplica(1, 0), FaultyBehavior.of(Behavior.CENSOR)));
+    SimulatedCluster cluster = scenario.cluster;
+    FencelineClient client = cluster.getCoordinator(0).getClient();
+    Outcome.Committed booking =
+        scenario.awaitCommit(
+            client.commit(
+                createImplicitId("booking"), List.of(Scenario.createLease("vessel", 0, 1))));
 
-new MembershipOperator(cluster).submitChange(MembershipChanges.createVersionChange(ProtocolVersion.V4));
-ReplicaNode wiped = cluster.getReplica(1, 3);
-wiped.kill();
-wiped.wipeDisk();
-wiped.start();
-for (int second = 0; second < 40; second++) {
-String name = "filler-" + second;
-Branch branch = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(1) + "/crane", name));
-scenario.awaitCommit(client.commit(createImplicitId(name), List.of(branch)));
-cluster.runFor(Duration.ofSeconds(1));
-}
+    new MembershipOperator(cluster)
+        .submitChange(MembershipChanges.createVersionChange(ProtocolVersion.V4));
+    ReplicaNode wiped = cluster.getReplica(1, 3);
+    wiped.kill();
+    wiped.wipeDisk();
+    wiped.start();
+    for (int second = 0; second < 40; second++) {
+      String name = "filler-" + second;
+      Branch branch =
+          Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(1) + "/crane", name));
+      scenario.awaitCommit(client.commit(createImplicitId(name), List.of(branch)));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
 
-for (int group = 0; group < 2; group++) {
-assertThat(scenario.awaitResult(client.readHistory(Scenario.getBerth(group), 1, 1)).isPruned()).isTrue();
-}
-assertThat(scenario.awaitResult(client.abort(createImplicitId("booking"))).decision()).isEqualTo(booking.decision());
-assertThat(scenario.awaitResult(client.compensate(createImplicitId("booking"))).status()).isEqualTo(Compensation.Status.REVERSED);
-assertThat(scenario.readHolders(0, 1)).isEmpty();
-}
+    for (int group = 0; group < 2; group++) {
+      assertThat(
+              scenario.awaitResult(client.readHistory(Scenario.getBerth(group), 1, 1)).isPruned())
+          .isTrue();
+    }
+    assertThat(scenario.awaitResult(client.abort(createImplicitId("booking"))).decision())
+        .isEqualTo(booking.decision());
+    assertThat(scenario.awaitResult(client.compensate(createImplicitId("booking"))).status())
+        .isEqualTo(Compensation.Status.REVERSED);
+    assertThat(scenario.readHolders(0, 1)).isEmpty();
+  }
 
-/** The leader would refuse a batch with all the copies, and its follower would suspect it. */
+  @Test
+  void refusesALookupWhoseDecisionIsPrunedBeforeItsCertificate() {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(1)
+                .withSetting(Setting.RETENTION_SECONDS, 2)
+                .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1));
+    runWithCommits(5);
+    DecisionId id = commitExplicitName("old");
+    Runnable stopDropping =
+        scenario.dropFrames(
+            (sender, _, frame) -> sender.equals(Principal.ofCoordinator(1)) && frame.hasSubmit());
+    var lookup = scenario.cluster.getCoordinator(1).getClient().readOutcome(id);
+    runWithCommits(7);
+    stopDropping.run();
+
+    assertThatThrownBy(() -> scenario.awaitResult(lookup))
+        .hasMessageContaining("pruned during the lookup");
+  }
+
+  /** The leader would refuse a batch with all the copies, and its follower would suspect it. */
   @Test
   void ordersOneWatermarkOfAReplyThatRepeatsIt() {
     scenario =

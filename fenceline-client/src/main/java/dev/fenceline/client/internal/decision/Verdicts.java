@@ -78,6 +78,13 @@ final class Verdicts {
     @Override
     protected void onResult(Result result, Certificate certificate) {
       Verdict verdict = result.getVerdict();
+      if (verdict.getRelease().getReason() == ReleaseReason.OUT_OF_RETENTION) {
+        fail(
+            new FencelineException(
+                FencelineException.Code.DATE_OUT_OF_RETENTION,
+                "the decision with date=" + id.date() + " was pruned during the lookup"));
+        return;
+      }
       if (verdict.getRelease().getReason() == ReleaseReason.RIVAL_ATTEMPT) {
         isRetryDue = true;
         isDecisionBound = true;
@@ -253,6 +260,7 @@ final class Verdicts {
   private static boolean isAnswer(DecisionId id, Verdict verdict) {
     return verdict.getDecision().equals(id.toKey())
         && (verdict.hasOutcome()
+            || verdict.getRelease().getReason() == ReleaseReason.OUT_OF_RETENTION
             || verdict.getRelease().getReason() == ReleaseReason.RIVAL_ATTEMPT
             || (id.isDateImplicit()
                 && (verdict.getRelease().getReason() == ReleaseReason.DECIDED_ON_OTHER_DATE

@@ -387,7 +387,11 @@ public final class CommittedState {
         && verdict.hasLastLeaseEnd()
         && verdict.getLastLeaseEnd() != RetentionPolicy.UNKNOWN_LEASE_END) {
       violations.check(
-          verdict.getLastLeaseEnd() == findLastLeaseEnd(decided),
+          // A home that counts the votes late retains the commit from that time on.
+          verdict.getLastLeaseEnd() == findLastLeaseEnd(decided)
+              || (decided.outcome().getIsVoted()
+                  && verdict.getLastLeaseEnd()
+                      > Math.max(findLastLeaseEnd(decided), decided.decision().getDate())),
           Invariant.RETENTION,
           "%s has last_lease_end=%d for %s",
           verdict.getDecision(),
