@@ -42,3 +42,17 @@ Their effects are only in blocks, so they must be copied before pruning. The fir
 could then execute no block at all. As an ordered request, a step is admitted only while 5 replicas have the history.
 
 That version also read each single-group commit's leases, to keep it for less than 400 days. Every lookup of such a commit would have read a block, so all get 400 days.
+
+## Cost
+
+One group held 50,000 decisions on each of 8 dates and was restarted. Runs of 100,000 commits, each of a lease and a ledger line, alternated between the two builds.
+The machine was heavily loaded, so only neighbouring runs compare. Each cell is the CPU time of one replica for a decision, in µs.
+
+| date, lease | 0.2.0 | by name |
+| --- | --- | --- |
+| explicit, past | 48, 54, 66, 70 | 56, 44, 70, 117 |
+| implicit, past | 97, 102, 190, 115 | 46, 68, 78, 62 |
+| implicit, future | 124, 156, 222, 171 | 50, 116, 74, 73 |
+
+After 1.8 million commits, of which 0.5 million had a future lease, the cluster directories took 8.4 and 9.2 GiB. The copies of effects probably explain the difference.
+Not measured: the sweep, the migration, and a group that was never restarted, in which 0.2.0's Bloom filters save every lookup. `benchmark` books only past leases, so it makes no copies.

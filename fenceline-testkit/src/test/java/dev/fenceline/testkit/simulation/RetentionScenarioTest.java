@@ -149,13 +149,21 @@ final class RetentionScenarioTest {
             ClusterPlan.createDefault(1)
                 .withSetting(Setting.RETENTION_SECONDS, 2)
                 .withSetting(Setting.DATE_GRANULARITY_SECONDS, 1));
+    scenario
+        .cluster
+        .getCoordinator(1)
+        .changeOptions(options -> options.withTimeout(Duration.ofMinutes(2)));
     runWithCommits(5);
     DecisionId id = commitExplicitName("old");
     Runnable stopDropping =
         scenario.dropFrames(
             (sender, _, frame) -> sender.equals(Principal.ofCoordinator(1)) && frame.hasSubmit());
     var lookup = scenario.cluster.getCoordinator(1).getClient().readOutcome(id);
-    runWithCommits(7);
+    FencelineClient observer = scenario.cluster.getCoordinator(0).getClient();
+    while (scenario.awaitResult(observer.readOutcome(id).handle((_, failure) -> failure == null))) {
+      assertThat(lookup).isNotDone();
+      runWithCommits(1);
+    }
     stopDropping.run();
 
     assertThatThrownBy(() -> scenario.awaitResult(lookup))
