@@ -6,5 +6,5 @@ Found by a model-run tester.
 - **Cause:** the first plan held the repair's effects but not its result, and the older backup made it feasible.
 - **Fix:** before any group resumes, the acceptance signs the plan again with its infeasible repairs flagged. No later acceptance commits those.
   Dropping every inherited repair would be simpler, but a rival could then take a berth that the first acceptance had repaired.
-- **Limit:** `group repair` still commits it if no source has the abort of the repair.
+- **Limit:** `group repair` still committed it if no source had the abort of the repair, until [it asked for a confirmation](bug-repair-after-a-lost-abort.md).
 - **Test:** `RepairTest.repairsNoReplacedPartThatAnOlderBackupMakesFeasible`.

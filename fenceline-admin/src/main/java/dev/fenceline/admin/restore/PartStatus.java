@@ -14,6 +14,8 @@ public record PartStatus(int group, MissingPart missing, State state, String det
   public enum State {
     REPAIRED("its repair has committed"),
     PLANNED("a history has supplied them for its repair, which has not committed yet"),
+    UNCONFIRMED(
+        "a later restore may have lost an abort of its repair; abort the repair if you have replaced them, and otherwise pass its name to `fenceline group repair --confirm`"),
     ABORTED("its repair is aborted"),
     COMPENSATED("the compensation leaves nothing to repair"),
     INFEASIBLE("its repair is infeasible: "),
@@ -38,7 +40,7 @@ public record PartStatus(int group, MissingPart missing, State state, String det
 
   /** Returns whether {@code group repair} can still commit the part. */
   public boolean isRepairPending() {
-    return state == State.INFEASIBLE || state == State.NO_HISTORY;
+    return state == State.INFEASIBLE || state == State.NO_HISTORY || state == State.UNCONFIRMED;
   }
 
   String describeCause() {

@@ -37,7 +37,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Commits the repairs of one group's missing parts, in the order of the original commits. */
-public final class Repairs {
+final class Repairs {
   /** So many fit in one batch, and in the operator's share of one block's budget. */
   private static final int REPAIRS_PER_ROUND = 64;
 
@@ -47,110 +47,6 @@ public final class Repairs {
   Repairs(RecoverySession session, Receipt head) {
     this.session = session;
     this.head = head;
-  }
-
-  /**
-   * Repairs each part that a plan names as missing, and whose effects that plan or {@code files}
-   * have. Returns the status of every such part.
-   *
-   * @param isSelected selects the groups
-   */
-  public static List<PartStatus> repairParts(
-      RecoveryAccess access, Path clusterRoot, CertificateSource files, IntPredicate isSelected)
-      throws IOException {
-    RecoverySession session = new RecoverySession(access);
-    Map<Integer, Map<DecisionKey, MissingPart>> partsByGroup =
-        readPlannedParts(session, clusterRoot, isSelected);
-    files.visitBranches(
-        (decision, branchId, effects) ->
-            partsByGroup.forEach(
-                (group, parts) ->
-                    parts.computeIfPresent(
-                        decision,
-                        (_, missing) ->
-                            missing.getOutcome().getBranchId().equals(branchId)
-                                ? SuppliedBranch.splitEffects(
-                                        session.getConfig(), decision, branchId, effects)
-                                    .map(supplied -> addEffects(missing, group, supplied))
-                                    .orElse(missing)
-                                : missing)));
-    List<PartStatus> statuses = new ArrayList<>();
-    for (Map.Entry<Integer, Map<DecisionKey, MissingPart>> parts : partsByGroup.entrySet()) {
-      int group = parts.getKey();
-      // A suspended home may yet get back the compensation of its decision.
-      for (int homeGroup :
-          parts.getValue().values().stream()
-              .filter(missing -> !missing.getPart().isEmpty())
-              .map(missing -> session.getConfig().getGroup(missing.getDecision().getHome()))
-              .filter(home -> !session.getLog().isExcluded(home))
-              .distinct()
-              .toList()) {
-        readRunningHead(session, homeGroup);
-      }
-      access.awaitMembership(group);
-      statuses.addAll(
-          new Repairs(session, readRunningHead(session, group))
-              .commitRepairs(
-                  parts.getValue().values().stream()
-                      .filter(
-                          missing ->
-                              Restores.findPart(missing.getOutcome(), group).isPresent()
-                                  || Restores.isBranchIncomplete(
-                                      missing.getDecision(), missing.getOutcome()))
-                      .sorted(
-                          Comparator.comparingLong(
-                              missing -> missing.getOutcome().getCommitTimestamp()))
-                      .toList()));
-    }
-    return statuses;
-  }
-
-  private static Receipt readRunningHead(RecoverySession session, int group) throws IOException {
-    Receipt head = session.inspectGroup(group).receipt();
-    if (head.getIsSuspended()) {
-      throw new IOException(Restores.describeSuspension(group));
-    }
-    return head;
-  }
-
-  /** A plan that no source has any more was not applied by the current history of its groups. */
-  private static Map<Integer, Map<DecisionKey, MissingPart>> readPlannedParts(
-      RecoverySession session, Path clusterRoot, IntPredicate isSelected) throws IOException {
-    Map<Integer, Map<DecisionKey, MissingPart>> partsByGroup = new TreeMap<>();
-    for (RecoveryRecord recovery : session.getLog().listRecoveries()) {
-      List<Integer> groups =
-          recovery.getRestoresList().stream()
-              .map(AcceptedRestore::getGroup)
-              .filter(group -> isSelected.test(group) && !session.getLog().isExcluded(group))
-              .toList();
-      RecoveryPlan plan =
-          new PlanStore(session, clusterRoot)
-              .readPlan(recovery, groups)
-              .orElse(RecoveryPlan.getDefaultInstance());
-      for (int group : groups) {
-        Map<DecisionKey, MissingPart> parts =
-            partsByGroup.computeIfAbsent(group, _ -> new LinkedHashMap<>());
-        plan.getGroupsList().stream()
-            .filter(planned -> planned.getGroup() == group)
-            .flatMap(planned -> listParts(planned).stream())
-            .forEach(
-                missing ->
-                    parts.merge(
-                        missing.getDecision(),
-                        missing,
-                        (earlier, later) -> earlier.getPart().isEmpty() ? later : earlier));
-      }
-    }
-    return partsByGroup;
-  }
-
-  private static MissingPart addEffects(MissingPart missing, int group, SuppliedBranch supplied) {
-    MissingPart.Builder complete = missing.toBuilder();
-    complete.getOutcomeBuilder().setBranch(supplied.branch());
-    Restores.findPart(complete.getOutcome(), group)
-        .map(part -> supplied.partsByDigest().get(part.getDigest()))
-        .ifPresent(complete::setPart);
-    return complete.build();
   }
 
   /**
@@ -214,16 +110,21 @@ public final class Repairs {
 
   /** Commits those of {@code parts} that have effects, and returns the resulting statuses. */
   List<PartStatus> commitRepairs(List<MissingPart> parts) throws IOException {
-    List<PartStatus> statuses = readStatuses(parts);
+    return commitPlannedRepairs(readStatuses(parts));
+  }
+
+  /** Commits the repairs in the state {@code PLANNED}, and returns the resulting statuses. */
+  List<PartStatus> commitPlannedRepairs(List<PartStatus> initialStatuses) throws IOException {
+    List<PartStatus> statuses = new ArrayList<>(initialStatuses);
     for (int start = 0; start < statuses.size(); start += REPAIRS_PER_ROUND) {
-      commitPlannedRepairs(
+      commitRound(
           statuses.subList(start, Math.min(statuses.size(), start + REPAIRS_PER_ROUND)));
     }
     return statuses;
   }
 
   /** Sends the planned ones of {@code statuses} together, and replaces each with its result. */
-  private void commitPlannedRepairs(List<PartStatus> statuses) throws IOException {
+  private void commitRound(List<PartStatus> statuses) throws IOException {
     Map<Integer, CompletableFuture<Certificate>> replies = new TreeMap<>();
     for (int index = 0; index < statuses.size(); index++) {
       if (statuses.get(index).state() == PartStatus.State.PLANNED) {

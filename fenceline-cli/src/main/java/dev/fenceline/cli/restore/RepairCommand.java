@@ -1,8 +1,11 @@
 package dev.fenceline.cli.restore;
 
+import picocli.CommandLine.Option;
+import java.util.HashSet;
+import java.util.Set;
 import dev.fenceline.admin.restore.PartStatus;
 import dev.fenceline.admin.restore.RecoveryAccess;
-import dev.fenceline.admin.restore.Repairs;
+import dev.fenceline.admin.restore.LateRepairs;
 import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.restore.Restores;
@@ -16,9 +19,17 @@ import picocli.CommandLine.Command;
     name = "repair",
     description = {
       "Commit again, each at most once and without commands, the parts that accept-restore has named as missing in a group. The histories supply their effects.",
-      "Exits with 1 while a repair is infeasible or has no history. Needs the operator's key."
+      "Exits with 1 while a repair is infeasible, has no history or needs --confirm. Needs the operator's key."
     })
 public final class RepairCommand extends RecoveryCommand {
+  @Option(
+      names = "--confirm",
+      arity = "1..*",
+      paramLabel = "NAME",
+      description =
+          "Repairs from before the group's last restore whose parts you have not replaced. That restore may have lost an abort, so no other such repair commits.")
+  Set<String> confirmedNames = new HashSet<>();
+
   @Override
   void runCommand(ClusterDirectory directory, RecoveryAccess access) throws IOException {
     PrintWriter output = spec.commandLine().getOut();
@@ -28,7 +39,7 @@ public final class RepairCommand extends RecoveryCommand {
       throw new IOException(Restores.describeSuspension(group));
     }
     List<PartStatus> parts =
-        Repairs.repairParts(access, directory.getRoot(), files, other -> other == group);
+        LateRepairs.repairParts(access, directory.getRoot(), files, other -> other == group, confirmedNames);
     parts.forEach(part -> output.println(part.formatLine()));
     output.printf(
         "The recovery plans of group %d name %d lost parts, of which %d are repaired.%n",
@@ -39,7 +50,7 @@ public final class RepairCommand extends RecoveryCommand {
     if (pendingCount > 0) {
       throw new IOException(
           pendingCount
-              + " repairs are infeasible or have no history; remove the cause and run this command again, or abort them");
+              + " repairs are infeasible, have no history or need --confirm; remove the cause and run this command again, or abort them");
     }
   }
 }

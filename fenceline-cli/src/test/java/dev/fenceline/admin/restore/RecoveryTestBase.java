@@ -1,5 +1,7 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.restore.RepairIds;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -85,11 +87,16 @@ abstract class RecoveryTestBase {
     cluster.isStepLost = (_, _) -> false;
   }
 
-  List<PartStatus.State> repairParts(List<String> files) throws IOException {
-    return Repairs.repairParts(cluster, directory, EngineCluster.parseFiles(files), _ -> true)
+  List<PartStatus.State> repairParts(List<String> files, String... confirmedNames) throws IOException {
+    return LateRepairs.repairParts(cluster, directory, EngineCluster.parseFiles(files), _ -> true, Set.of(confirmedNames))
         .stream()
         .map(PartStatus::state)
         .toList();
+  }
+
+  /** Returns the name of the repair of the part of {@code original} in group 0. */
+  static String getRepairName(Planner.Run original) {
+    return RepairIds.createRepairName(original.getDecision(), 0);
   }
 
   /** Sends the request with which a compensation begins, and returns the repair's outcome. */

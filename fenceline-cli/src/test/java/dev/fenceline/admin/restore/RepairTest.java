@@ -101,8 +101,10 @@ class RepairTest extends RecoveryTestBase {
     resumeGroups(survivor.equals("certificate") ? saveHistory(run, lookup) : saveHistory(run));
 
     assertThat(readBalance(0)).isBetween(isRepairedByAcceptance ? 1L : 0L, 1L);
+    // A repair whose certificate survives without its effects gets a repair of its own.
+    String repairName = getRepairName(survivor.equals("certificate") ? lookup : run);
     for (int runCount = 0; runCount < 2; runCount++) {
-      assertThat(repairParts(saveHistory(run))).containsOnly(PartStatus.State.REPAIRED);
+      assertThat(repairParts(saveHistory(run), repairName)).containsOnly(PartStatus.State.REPAIRED);
       assertThat(readBalance(0)).isOne();
     }
   }
@@ -183,6 +185,55 @@ class RepairTest extends RecoveryTestBase {
     assertThat(readBalance(0)).isOne();
   }
 
+  /** The replacement is in group 1, which no restore affects. */
+  @CartesianTest
+  void repairsNoReplacedPartAfterARestoreHasLostTheAbort(
+      @Values(booleans = {false, true}) boolean keepsMark, @Values(ints = {1, 2}) int restoreCount)
+      throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, createLine(0));
+    loseGroups(0);
+    resumeGroups(List.of());
+    int resumedSequence = getSequence(0);
+    assertThat(abortRepair(0, run)).isEqualTo(OutcomeKind.ABORTED);
+    planner.commitEffects(1, false, createLine(1));
+    for (int index = 0; index < restoreCount; index++) {
+      restoreGroup(0, keepsMark ? resumedSequence : 0);
+      replaceDirectory();
+      resumeGroups(saveHistory(run));
+    }
+
+    List<PartStatus.State> states = repairParts(saveHistory(run));
+
+    assertThat(readBalance(0) + readBalance(1)).isOne();
+    assertThat(states).containsExactly(PartStatus.State.UNCONFIRMED);
+    assertThat(abortRepair(0, run)).isEqualTo(OutcomeKind.ABORTED);
+    assertThat(repairParts(saveHistory(run), getRepairName(run)))
+        .containsExactly(PartStatus.State.ABORTED);
+  }
+
+  @Test
+  void needsAConfirmationOfOnlyTheRepairsFromBeforeTheLastRestore() throws IOException {
+    Planner.Run replaced = planner.commitEffects(1, false, createLine(0));
+    Planner.Run confirmed = planner.commitEffects(1, false, createLine(0));
+    loseGroups(0);
+    resumeGroups(List.of());
+    int resumedSequence = getSequence(0);
+    Planner.Run recent = planner.commitEffects(1, false, createLine(0));
+    restoreGroup(0, resumedSequence);
+    resumeGroups(List.of());
+    List<String> files = saveHistory(replaced, confirmed, recent);
+
+    assertThatIOException()
+        .isThrownBy(() -> repairParts(files, getRepairName(confirmed), "repair-typo"))
+        .withMessageContaining("names=[repair-typo]");
+    assertThat(readBalance(0)).isZero();
+
+    assertThat(repairParts(files, getRepairName(confirmed)))
+        .containsExactly(
+            PartStatus.State.UNCONFIRMED, PartStatus.State.REPAIRED, PartStatus.State.REPAIRED);
+    assertThat(readBalance(0)).isEqualTo(2);
+  }
+
   @Test
   void abortsARepairOnlyWithItsDate() throws IOException {
     planner.decisionAgeSeconds = 120;
@@ -255,7 +306,7 @@ class RepairTest extends RecoveryTestBase {
     assertThat(resumeGroups(saveHistory(release)).missingNames()).hasSize(1);
 
     assertMissing(0, release);
-    assertThat(repairParts(List.of())).containsExactly(PartStatus.State.REPAIRED);
+    assertThat(repairParts(List.of(), getRepairName(release))).containsExactly(PartStatus.State.REPAIRED);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.restore.RepairIds;
 import static dev.fenceline.admin.restore.Planner.createLease;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -306,7 +307,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     resumeGroups(saveHistory(run));
 
     assertMissing(1, run);
-    assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.REPAIRED);
+    assertThat(repairParts(saveHistory(run), RepairIds.createRepairName(run.getDecision(), 1))).containsExactly(PartStatus.State.REPAIRED);
     assertThat(List.of(0, 1, 2)).map(this::readBalance).containsExactly(0L, 1L, 1L);
   }
 

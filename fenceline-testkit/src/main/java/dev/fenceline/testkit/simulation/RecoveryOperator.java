@@ -5,7 +5,7 @@ import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.admin.restore.PartStatus;
 import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.admin.restore.RecoveryReport;
-import dev.fenceline.admin.restore.Repairs;
+import dev.fenceline.admin.restore.LateRepairs;
 import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.protocol.Principal;
@@ -131,7 +131,7 @@ final class RecoveryOperator {
     return runCommand(
         "repair_commands",
         drawStepLimit(10),
-        (access, files) -> Repairs.repairParts(access, directory, files, _ -> true));
+        (access, files) -> LateRepairs.repairParts(access, directory, files, _ -> true, Set.of()));
   }
 
   private int drawStepLimit(int bound) {
