@@ -1,43 +1,27 @@
 package dev.fenceline.admin.restore;
 
-import java.util.Optional;
-import java.util.TreeSet;
-import java.util.HashMap;
 import dev.fenceline.admin.receipt.CertificateSource;
-import dev.fenceline.client.FencelineException;
-import dev.fenceline.protocol.certificate.VoteCertificates;
-import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AcceptedRestore;
-import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
-import dev.fenceline.protocol.wire.DecisionOutcome;
-import dev.fenceline.protocol.wire.DecisionState;
 import dev.fenceline.protocol.wire.GroupPlan;
 import dev.fenceline.protocol.wire.MissingPart;
-import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RecoveryPlan;
 import dev.fenceline.protocol.wire.RecoveryRecord;
-import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Implements {@code group repair}. While a group runs, the operator can abort a repair and replace

@@ -1,11 +1,9 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -15,23 +13,17 @@ import dev.fenceline.protocol.wire.GroupPlan;
 import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.RecoveryPlan;
-import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,8 +109,7 @@ final class Repairs {
   List<PartStatus> commitPlannedRepairs(List<PartStatus> initialStatuses) throws IOException {
     List<PartStatus> statuses = new ArrayList<>(initialStatuses);
     for (int start = 0; start < statuses.size(); start += REPAIRS_PER_ROUND) {
-      commitRound(
-          statuses.subList(start, Math.min(statuses.size(), start + REPAIRS_PER_ROUND)));
+      commitRound(statuses.subList(start, Math.min(statuses.size(), start + REPAIRS_PER_ROUND)));
     }
     return statuses;
   }

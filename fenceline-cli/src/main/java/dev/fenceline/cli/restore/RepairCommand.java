@@ -1,18 +1,18 @@
 package dev.fenceline.cli.restore;
 
-import picocli.CommandLine.Option;
-import java.util.HashSet;
-import java.util.Set;
+import dev.fenceline.admin.restore.LateRepairs;
 import dev.fenceline.admin.restore.PartStatus;
 import dev.fenceline.admin.restore.RecoveryAccess;
-import dev.fenceline.admin.restore.LateRepairs;
 import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.restore.Restores;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Commits the effects that a restore has lost, from the planners' histories. */
 @Command(
@@ -39,7 +39,8 @@ public final class RepairCommand extends RecoveryCommand {
       throw new IOException(Restores.describeSuspension(group));
     }
     List<PartStatus> parts =
-        LateRepairs.repairParts(access, directory.getRoot(), files, other -> other == group, confirmedNames);
+        LateRepairs.repairParts(
+            access, directory.getRoot(), files, other -> other == group, confirmedNames);
     parts.forEach(part -> output.println(part.formatLine()));
     output.printf(
         "The recovery plans of group %d name %d lost parts, of which %d are repaired.%n",

@@ -1,12 +1,11 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.protocol.restore.RepairIds;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,8 +87,10 @@ abstract class RecoveryTestBase {
     cluster.isStepLost = (_, _) -> false;
   }
 
-  List<PartStatus.State> repairParts(List<String> files, String... confirmedNames) throws IOException {
-    return LateRepairs.repairParts(cluster, directory, EngineCluster.parseFiles(files), _ -> true, Set.of(confirmedNames))
+  List<PartStatus.State> repairParts(List<String> files, String... confirmedNames)
+      throws IOException {
+    return LateRepairs.repairParts(
+            cluster, directory, EngineCluster.parseFiles(files), _ -> true, Set.of(confirmedNames))
         .stream()
         .map(PartStatus::state)
         .toList();

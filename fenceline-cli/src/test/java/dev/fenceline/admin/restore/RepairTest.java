@@ -306,7 +306,8 @@ class RepairTest extends RecoveryTestBase {
     assertThat(resumeGroups(saveHistory(release)).missingNames()).hasSize(1);
 
     assertMissing(0, release);
-    assertThat(repairParts(List.of(), getRepairName(release))).containsExactly(PartStatus.State.REPAIRED);
+    assertThat(repairParts(List.of(), getRepairName(release)))
+        .containsExactly(PartStatus.State.REPAIRED);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.protocol.restore.RepairIds;
 import static dev.fenceline.admin.restore.Planner.createLease;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -307,7 +307,8 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     resumeGroups(saveHistory(run));
 
     assertMissing(1, run);
-    assertThat(repairParts(saveHistory(run), RepairIds.createRepairName(run.getDecision(), 1))).containsExactly(PartStatus.State.REPAIRED);
+    assertThat(repairParts(saveHistory(run), RepairIds.createRepairName(run.getDecision(), 1)))
+        .containsExactly(PartStatus.State.REPAIRED);
     assertThat(List.of(0, 1, 2)).map(this::readBalance).containsExactly(0L, 1L, 1L);
   }
 

@@ -3,6 +3,7 @@ package dev.fenceline.admin.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,14 @@ class SecondRestoreTest extends RecoveryTestBase {
         .hasMessageContaining("timeout");
     EngineGroup suspended = cluster.groups.get(0);
     assertThat(suspended.engine.getReservationCount()).isZero();
+    // The plan reads the vote from the blocks of group 1, so it keeps the winner at once.
+    assertThat(suspended.readOutcome(run.getDecision()).getBranchId())
+        .isEqualTo(run.attempt.getBranchId(1));
+    assertThat(EngineGroup.streamResults(suspended.blocks).map(Result::getVerdict))
+        .as("replicas can forward any certified verdict")
+        .filteredOn(verdict -> verdict.getDecision().equals(run.getDecision()))
+        .map(verdict -> verdict.getOutcome().getBranchId())
+        .containsOnly(run.attempt.getBranchId(1));
     cluster.isStepLost = (_, _) -> false;
     cluster.ignoresUnreachable = true;
     cluster.restoreGroup(original, original.blocks.size());

@@ -2,10 +2,10 @@ package dev.fenceline.testkit.simulation;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.admin.receipt.CertificateSource;
+import dev.fenceline.admin.restore.LateRepairs;
 import dev.fenceline.admin.restore.PartStatus;
 import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.admin.restore.RecoveryReport;
-import dev.fenceline.admin.restore.LateRepairs;
 import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.protocol.Principal;
