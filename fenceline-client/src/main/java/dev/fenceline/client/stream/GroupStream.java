@@ -459,9 +459,19 @@ public final class GroupStream {
 
   private final class HeadListener implements HeadTracker.Listener {
     @Override
+    public boolean needsSettlement() {
+      return mode.isSubscription();
+    }
+
+    @Override
+    public boolean needsWaitingReservations() {
+      return listener.needsWaitingReservations();
+    }
+
+    @Override
     public void onActiveStatus(int replicaIndex, ReplicaStatus status, Position head) {
       if (Readiness.isVoting(status)) {
-        listener.onVotingReplica(replicaIndex);
+        listener.onVotingReplica(replicaIndex, status);
       }
       if (positionCheck.isSuspended(getHead()) || isLost(head.getEpoch(), head.getSequence())) {
         return;

@@ -10,6 +10,7 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -159,8 +160,13 @@ final class GroupSubscription implements Subscription, StreamListener {
   }
 
   @Override
-  public void onVotingReplica(int replicaIndex) {
-    stalls.recordVotingReplica(replicaIndex);
+  public void onVotingReplica(int replicaIndex, ReplicaStatus status) {
+    stalls.recordVotingReplica(replicaIndex, status);
+  }
+
+  @Override
+  public boolean needsWaitingReservations() {
+    return stalls.isSettlementDelayed();
   }
 
   @Override

@@ -28,6 +28,10 @@ final class HeadTracker {
     default boolean needsSettlement() {
       return false;
     }
+
+    default boolean needsWaitingReservations() {
+      return false;
+    }
   }
 
   private record Answer(ReplicaStatus status, Receipt receipt, Position head) {}
@@ -167,7 +171,8 @@ final class HeadTracker {
             .setStatus(
                 StatusRequest.newBuilder()
                     .setRequestId(requestId)
-                    .setIncludeSettlement(listener.needsSettlement()))
+                    .setIncludeDetails(listener.needsWaitingReservations())
+.setIncludeSettlement(listener.needsSettlement()))
             .build();
     boolean isSent = context.getConnection(group, replicaIndex).send(request);
     if (isSent) {

@@ -4,9 +4,11 @@ import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.runtime.ConnectionFailures;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,12 +34,14 @@ final class StallDetector {
     NO_QUORUM,
     NO_SOURCE,
     BLOCKED_HANDLER,
+    UNSETTLED,
     BACKLOG,
     SECOND_PROCESS
   }
 
   private final Environment environment;
   private final int group;
+  private final SettlementWait settlement = new SettlementWait();
 
   /** When each replica last reported that it votes. */
   private final long[] reportNanos = new long[Quorums.GROUP_SIZE];
@@ -58,6 +62,7 @@ final class StallDetector {
   private volatile long currentNanos;
 
   private volatile @Nullable String cause;
+  private volatile OptionalInt awaitedGroup = OptionalInt.empty();
 
   StallDetector(Environment environment, int group) {
     this.environment = environment;
@@ -74,14 +79,19 @@ final class StallDetector {
   DeliveryStatus getStatus() {
     long sinceNanos = currentNanos;
     return new DeliveryStatus(
-        Duration.ofNanos(getNowNanos() - sinceNanos), Optional.ofNullable(cause));
+        Duration.ofNanos(getNowNanos() - sinceNanos), Optional.ofNullable(cause), awaitedGroup);
   }
 
-  void recordVotingReplica(int replicaIndex) {
+  void recordVotingReplica(int replicaIndex, ReplicaStatus status) {
+    settlement.addStatus(replicaIndex, status, getNowNanos());
     reportNanos[replicaIndex] = getNowNanos();
     long[] sorted = reportNanos.clone();
     Arrays.sort(sorted);
     quorumNanos = sorted[Quorums.GROUP_SIZE - Quorums.QUORUM];
+  }
+
+  boolean isSettlementDelayed() {
+    return settlement.computeWaitNanos() > 0;
   }
 
   void recordSecondProcess() {
@@ -95,14 +105,18 @@ final class StallDetector {
       progressNanos = nowNanos;
     }
     handledSequence = newHandledSequence;
+    settlement.discardReportsBefore(nowNanos - STALL_TIMEOUT.toNanos());
     // A restore lowers the head.
     if (handledSequence >= Math.min(targetSequence, headSequence)) {
-      currentNanos = handledSequence >= headSequence ? quorumNanos : targetNanos;
+      currentNanos =
+          (handledSequence >= headSequence ? quorumNanos : targetNanos)
+              - settlement.computeWaitNanos();
       targetSequence = headSequence;
       targetNanos = quorumNanos;
     }
     Stall previous = stall;
     stall = classifyStall(nowNanos, receivedSequence);
+    awaitedGroup = stall == Stall.UNSETTLED ? settlement.findAwaitedGroup() : OptionalInt.empty();
     cause = describeStall();
     if (stall != previous && stall == Stall.NONE) {
       LOGGER.info("Delivery of group={} has resumed", group);
@@ -119,6 +133,9 @@ final class StallDetector {
     }
     if (nowNanos - progressNanos >= STALL_TIMEOUT.toNanos()) {
       return receivedSequence > handledSequence ? Stall.BLOCKED_HANDLER : Stall.NO_SOURCE;
+    }
+    if (settlement.computeWaitNanos() >= STALL_TIMEOUT.toNanos()) {
+      return Stall.UNSETTLED;
     }
     if (nowNanos - currentNanos >= MAX_LAG.toNanos()) {
       return Stall.BACKLOG;
@@ -138,6 +155,9 @@ final class StallDetector {
       case NO_SOURCE -> "no replica has sent the block with sequence=" + (handledSequence + 1);
       case BLOCKED_HANDLER ->
           "the handler has not processed the block with sequence=" + (handledSequence + 1);
+      case UNSETTLED ->
+          "a reservation waits for %s, and later commits on its resources wait for the reservation"
+              .formatted(awaitedGroup.isPresent() ? "group=" + awaitedGroup.getAsInt() : "its verdict");
       case BACKLOG -> "it has not been current for over %d s".formatted(MAX_LAG.toSeconds());
       case SECOND_PROCESS ->
           "another process acknowledges blocks as %s; stop one of them"

@@ -1,6 +1,7 @@
 package dev.fenceline.client.stream;
 
 import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.util.List;
 
 /** Receives one group's stream, on the scheduler's thread. */
@@ -21,7 +22,12 @@ public interface StreamListener {
   default void onPositionConfirmed() {}
 
   /** Reports a replica's answer that it votes together with a quorum. */
-  default void onVotingReplica(int replicaIndex) {}
+  default void onVotingReplica(int replicaIndex, ReplicaStatus status) {}
+
+  /** Returns whether the next statuses should list the reservations that wait. */
+  default boolean needsWaitingReservations() {
+    return false;
+  }
 
   /** Reports an acknowledgement of this consumer that this stream has not sent. */
   default void onForeignAcknowledgement() {}

@@ -141,6 +141,7 @@ final class EffectSubscription {
       } else if (stalledGroups.add(group) || isHeartbeatDue) {
         data.put("lag_ms", status.lag().toMillis())
             .put("detail", status.stallCause().orElseThrow());
+        status.awaitedGroup().ifPresent(awaited -> data.put("awaited_group", awaited));
         addEvent("stalled", data);
       }
     }

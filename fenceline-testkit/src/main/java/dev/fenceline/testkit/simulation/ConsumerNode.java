@@ -5,6 +5,7 @@ import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.protocol.Principal;
@@ -13,7 +14,9 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ public final class ConsumerNode extends Node {
   private static final long RETRY_INTERVAL_NANOS = 200_000_000;
 
   private final Position[] positions;
+  private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
   private @Nullable EffectConsumer effects;
   private @Nullable Consumer<Delivery> restoreAwareHandler;
 
@@ -49,6 +53,10 @@ public final class ConsumerNode extends Node {
     return Objects.requireNonNull(effects);
   }
 
+  Subscription getSubscription(int group) {
+    return Objects.requireNonNull(subscriptions.get(group));
+  }
+
   @Override
   Endpoint createEndpoint(Environment environment) {
     ConsumerEndpoint consumer =
@@ -65,9 +73,11 @@ public final class ConsumerNode extends Node {
   }
 
   private void subscribeToGroup(EffectConsumer consumer, Scheduler scheduler, int group) {
+    Subscription subscription =
+        consumer.subscribe(positions[group], delivery -> handleDelivery(consumer, delivery));
+    subscriptions.put(group, subscription);
     var _ =
-        consumer
-            .subscribe(positions[group], delivery -> handleDelivery(consumer, delivery))
+        subscription
             .getTermination()
             .exceptionally(
                 failure -> {

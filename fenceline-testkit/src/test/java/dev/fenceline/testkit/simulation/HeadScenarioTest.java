@@ -6,6 +6,7 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Query;
@@ -61,6 +62,24 @@ final class HeadScenarioTest {
     assertThat(cluster.getLeader(1).getStatus().getLastAppliedSequence())
         .isGreaterThan(certified.getSequence())
         .isLessThanOrEqualTo(headSequence);
+  }
+
+  @Test
+  void reportsTheAwaitedGroupAsAStallUntilTheReservationIsSettled() {
+    Subscription subscription = cluster.getConsumer().getSubscription(1);
+
+    cluster.runFor(Duration.ofSeconds(9));
+    assertThat(subscription.getStatus().stallCause().orElse("")).contains("waits for group=0");
+    assertThat(subscription.getStatus().awaitedGroup()).hasValue(0);
+    cluster.runFor(Duration.ofSeconds(40));
+    assertThat(subscription.getStatus().awaitedGroup()).hasValue(0);
+    assertThat(subscription.getStatus().lag()).isGreaterThan(Duration.ofSeconds(40));
+
+    stopDropping.run();
+    scenario.awaitResult(consumer.readHead(1, Scenario.TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(subscription.getStatus().stallCause()).isEmpty();
+    assertThat(subscription.getStatus().lag()).isLessThan(Duration.ofSeconds(4));
   }
 
   @Test
