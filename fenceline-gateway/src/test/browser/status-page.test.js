@@ -120,9 +120,10 @@ test("lists added, withdrawn and expired branches, and a berth with 8 holds", as
     ...decision,
     branches: [createBranch("withdrawn")],
   });
-  await postJson("/v1/decisions/add-branch", { ...decision, branch: createBranch("added") });
+  const launched = { ...decision, launch_id: launch.launch_id };
+  await postJson("/v1/decisions/add-branch", { ...launched, branch: createBranch("added") });
   await postJson("/v1/decisions/withdraw-branch", {
-    ...decision,
+    ...launched,
     branch_id: launch.branches[0].branch_id,
   });
   const page = await openPage(context, token);

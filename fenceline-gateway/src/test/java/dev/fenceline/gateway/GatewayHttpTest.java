@@ -130,7 +130,8 @@ class GatewayHttpTest {
       /v1/decisions/abort  | {"home":"T01/a","date":"01/02/2030","name":"n"}    | 400 | field date
       /v1/decisions/abort  | {"home":"T09/a","date":"2030-01-02","name":"n"}    | 400 | unknown terminal
       /v1/decisions/abort  | {"home":"T02/a","date":"2030-01-02","name":"n"}    | 403 | T02
-      /v1/decisions/add-branch | {ID,"branch":{"effects":[{"op":"expect_version","resource":"T01/a/b","version":0}]}} | 409 | no live launch
+      /v1/decisions/add-branch | {ID,"launch_id":"1","branch":{"effects":[{"op":"expect_version","resource":"T01/a/b","version":0}]}} | 409 | no live launch
+      /v1/decisions/add-branch | {ID,"branch":{"effects":[{"op":"expect_version","resource":"T01/a/b","version":0}]}} | 400 | missing field launch_id
       /v1/decisions/launch |                                                    | 405 | POST
       /v1/nothing          |                                                    | 404 | /v1/nothing
       /v1/decisions?home=T01/a&home=T01/b               |                       | 400 | repeats

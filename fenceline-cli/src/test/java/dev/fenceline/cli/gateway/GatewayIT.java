@@ -240,9 +240,10 @@ class GatewayIT {
   void addsAndWithdrawsBranches() throws Exception {
     ObjectNode launch =
         addBranch(createDecision("revised"), createLease("T01/quay-1/berth-b", 0, 10));
-    JsonNode firstId =
-        gateway.postJson("/v1/decisions/launch", launch, 200).at("/branches/0/branch_id");
-    ObjectNode addition = createDecision("revised");
+    JsonNode launched = gateway.postJson("/v1/decisions/launch", launch, 200);
+    JsonNode firstId = launched.at("/branches/0/branch_id");
+    ObjectNode addition = createDecision("revised").set("launch_id", launched.get("launch_id"));
+    ObjectNode withdrawal = addition.deepCopy().set("branch_id", firstId);
     addition.putObject("branch").putArray("effects").add(createLease("T01/quay-2/berth-b", 0, 10));
     JsonNode secondId =
         gateway.postJson("/v1/decisions/add-branch", addition, 200).get("branch_id");
@@ -250,7 +251,7 @@ class GatewayIT {
     JsonNode remaining =
         gateway.postJson(
             "/v1/decisions/withdraw-branch",
-            createDecision("revised").set("branch_id", firstId),
+withdrawal,
             200);
 
     assertThat(remaining.get("branches").findValues("branch_id")).containsExactly(secondId);
@@ -258,7 +259,7 @@ class GatewayIT {
     JsonNode repeated =
         gateway.postJson(
             "/v1/decisions/withdraw-branch",
-            createDecision("revised").set("branch_id", firstId),
+withdrawal,
             200);
     assertThat(repeated.get("branches").findValues("branch_id")).containsExactly(secondId);
     ObjectNode commit = createDecision("revised");
@@ -283,8 +284,8 @@ class GatewayIT {
     ObjectNode withdrawal =
         createDecision("standby").set("branch_id", launched.getFirst().at("/branches/1/branch_id"));
 
-    gateway.postJson("/v1/decisions/add-branch", addition, 409);
-    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409);
+    gateway.postJson("/v1/decisions/add-branch", addition, 400);
+    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 400);
 
     JsonNode launchId = launched.getFirst().get("launch_id");
     gateway.postJson("/v1/decisions/add-branch", addition.set("launch_id", launchId), 200);
@@ -301,6 +302,28 @@ class GatewayIT {
         .isEqualTo(launched.getFirst().at("/branches/0/branch_id"));
   }
 
+  /** To the gateway, a launch from before its restart looks like one that it has never seen. */
+  @Test
+  void keepsTheOnlyLaunchFromAPlannerWhoseLaunchIsGone() throws Exception {
+    ObjectNode launch =
+        addBranch(createDecision("outlived"), createLease("T01/quay-1/berth-outlived", 0, 1));
+    JsonNode launched = gateway.postJson("/v1/decisions/launch", launch, 200);
+    ObjectNode addition = createDecision("outlived");
+    addition.putObject("branch").putArray("effects").add(createLease("T01/quay-1/added", 0, 1));
+    ObjectNode withdrawal =
+        createDecision("outlived").set("branch_id", launched.at("/branches/0/branch_id"));
+
+    gateway.postJson("/v1/decisions/add-branch", addition, 400);
+    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 400);
+    gateway.postJson("/v1/decisions/add-branch", addition.put("launch_id", "gone"), 409);
+    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal.put("launch_id", "gone"), 409);
+
+    assertThat(
+            gateway.getJson("/v1/decisions/branches" + formatQuery("outlived")).findValues("branch_id"))
+        .isEqualTo(launched.findValues("branch_id"));
+    gateway.postJson("/v1/decisions/abort", createDecision("outlived"), 200);
+  }
+
   @Test
   void changesNeitherOfTwoEqualLaunchesWithoutALaunchId() throws Exception {
     ObjectNode launch =
@@ -315,8 +338,8 @@ class GatewayIT {
 
     assertThat(
             List.of(
-                gateway.postJson("/v1/decisions/add-branch", addition, 409),
-                gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409)))
+                gateway.postJson("/v1/decisions/add-branch", addition, 400),
+                gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 400)))
         .allMatch(problem -> problem.get("detail").asText().contains("pass the launch_id"));
 
     for (JsonNode launched : List.of(first, second)) {
@@ -536,6 +559,7 @@ class GatewayIT {
     JsonNode first = launched.getFirst();
     ObjectNode withdrawal =
         createDecision("repeated").set("branch_id", first.at("/branches/0/branch_id"));
+    withdrawal.set("launch_id", first.get("launch_id"));
 
     for (int count = 0; count < 2; count++) {
       JsonNode remaining = gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 200);
@@ -553,10 +577,12 @@ class GatewayIT {
     JsonNode first = gateway.postJson("/v1/decisions/launch", launch, 200);
     ObjectNode withdrawal =
         createDecision("relaunched").set("branch_id", first.at("/branches/0/branch_id"));
-    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 200);
+    ObjectNode namedWithdrawal = withdrawal.deepCopy().set("launch_id", first.get("launch_id"));
+    gateway.postJson("/v1/decisions/withdraw-branch", namedWithdrawal, 200);
     JsonNode second = gateway.postJson("/v1/decisions/launch", launch, 200);
 
-    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409);
+    gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 400);
+    gateway.postJson("/v1/decisions/withdraw-branch", namedWithdrawal, 200);
 
     String query = formatQuery("relaunched") + "&launch_id=" + second.get("launch_id").asText();
     assertThat(gateway.getJson("/v1/decisions/branches" + query).findValues("branch_id"))

@@ -118,7 +118,7 @@ class LimitedGatewayIT {
     JsonNode addition =
         gateway.postJson(
             "/v1/decisions/add-branch",
-            createDecision("added").set("branch", createBranch("b")),
+            createLaunchRequest("added", launch).set("branch", createBranch("b")),
             200);
 
     assertThat(addition.at("/decision/date").asLong())
@@ -133,7 +133,9 @@ class LimitedGatewayIT {
     ObjectNode commit = createCommit("spelled", launch).set("date", launch.at("/decision/date"));
     gateway.postJson("/v1/decisions/commit", commit, 400);
 
-    assertWithdrawalRefused("spelled", launch, "CLOSED");
+    ObjectNode withdrawal = createWithdrawal("spelled", launch);
+    assertThat(gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409).get("code").asText())
+        .isEqualTo("CLOSED");
   }
 
   @Test
@@ -153,7 +155,10 @@ class LimitedGatewayIT {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(() -> gateway.postJson("/v1/decisions/add-branch", addition, 409));
-      assertWithdrawalRefused("committing", retry, "NOT_LAUNCHED");
+      gateway.postJson(
+          "/v1/decisions/withdraw-branch",
+          createWithdrawal("committing", retry).without("launch_id"),
+          400);
     } finally {
       cluster.start(stopped);
     }
@@ -161,15 +166,16 @@ class LimitedGatewayIT {
     assertThat(call.get().get("branch_id")).isEqualTo(first.at("/branches/0/branch_id"));
   }
 
-  private void assertWithdrawalRefused(String name, JsonNode launch, String expectedCode)
-      throws IOException {
-    ObjectNode request = createDecision(name).set("branch_id", launch.at("/branches/0/branch_id"));
-    assertThat(gateway.postJson("/v1/decisions/withdraw-branch", request, 409).get("code").asText())
-        .isEqualTo(expectedCode);
+  private static ObjectNode createLaunchRequest(String name, JsonNode launch) {
+    return createDecision(name).set("launch_id", launch.get("launch_id"));
+  }
+
+  private static ObjectNode createWithdrawal(String name, JsonNode launch) {
+    return createLaunchRequest(name, launch).set("branch_id", launch.at("/branches/0/branch_id"));
   }
 
   private static ObjectNode createCommit(String name, JsonNode launch) {
-    ObjectNode commit = createDecision(name).set("launch_id", launch.get("launch_id"));
+    ObjectNode commit = createLaunchRequest(name, launch);
     commit.putArray("branch_ids").addAll(launch.findValues("branch_id"));
     return commit;
   }
@@ -205,8 +211,7 @@ class LimitedGatewayIT {
   private void withdrawFirstBranch(String name, JsonNode launch) throws IOException {
     gateway.postJson(
         "/v1/decisions/withdraw-branch",
-        createDecision(name).set("branch_id", launch.at("/branches/0/branch_id")),
-        200);
+createWithdrawal(name, launch), 200);
   }
 
   private static ObjectNode createDecision(String name) {

@@ -26,10 +26,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /** The routes under {@code /v1/decisions}. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -91,7 +89,7 @@ public final class DecisionRoutes {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branch", LAUNCH_ID_FIELD);
     Branch branch = RequestJson.parseBranch(body.getValue("branch"));
-    Decision launch = getLaunch(id, body, launches::findOnlyLaunch);
+    Decision launch = getNamedLaunch(id, body);
     List<BranchId> earlierIds = launch.getBranchIds();
     int requestBytes =
         LaunchRegistry.computeRequestBytes(request.getBodyByteCount(), List.of(branch));
@@ -133,18 +131,10 @@ public final class DecisionRoutes {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branch_id", LAUNCH_ID_FIELD);
     BranchId branchId = RequestJson.parseBranchId(body.getValue("branch_id"));
-    Decision launch =
-        getLaunch(
-            id,
-            body,
-            _ ->
-                launches
-                    .findOnlyLaunchWithBranch(id, branchId)
-                    .or(() -> launches.findOnlyLaunch(id)));
+    Decision launch = getNamedLaunch(id, body);
     Map<Decision, BranchId> copies = listCopies(id, launch, branchId);
     if (launch.getBranchIds().contains(branchId)) {
       launches.withdrawBranch(launch, branchId);
-      launches.recordWithdrawal(launch, branchId);
       branchLog.addWithdrawal(launch.getId(), branchId);
     }
     copies.forEach(launches::markAmbiguous);
@@ -175,7 +165,12 @@ public final class DecisionRoutes {
   private CompletableFuture<Response> readBranches(Request request) {
     JsonFields query = request.parseQuery();
     DecisionId id = parseDecisionId(client, query, LAUNCH_ID_FIELD);
-    return awaitSpeculations(getLaunch(id, query, launches::findNewestOfEqualLaunches));
+    return awaitSpeculations(
+        query.hasField(LAUNCH_ID_FIELD)
+            ? getNamedLaunch(id, query)
+            : launches
+                .findNewestOfEqualLaunches(id)
+                .orElseThrow(DecisionRoutes::createMissingLaunchProblem));
   }
 
   private CompletableFuture<Response> commitDecision(Request request) {
@@ -334,12 +329,13 @@ public final class DecisionRoutes {
             });
   }
 
-  /** {@code defaultSelector} finds the launch of a request without a launch id. */
-  private Decision getLaunch(
-      DecisionId id, JsonFields fields, Function<DecisionId, Optional<Decision>> defaultSelector) {
-    return (fields.hasField(LAUNCH_ID_FIELD)
-            ? launches.findNamedLaunch(id, fields.getText(LAUNCH_ID_FIELD))
-            : defaultSelector.apply(id))
+  private Decision getNamedLaunch(DecisionId id, JsonFields fields) {
+    if (!fields.hasField(LAUNCH_ID_FIELD)) {
+      throw new IllegalArgumentException(
+          "missing field launch_id; pass the launch_id from the response to your launch");
+    }
+    return launches
+        .findNamedLaunch(id, fields.getText(LAUNCH_ID_FIELD))
         .orElseThrow(DecisionRoutes::createMissingLaunchProblem);
   }
 

@@ -30,7 +30,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -54,8 +53,6 @@ final class LaunchRegistry {
   /** The heap for a branch's part and its run, which the JSON form of one effect does not cover. */
   private static final int ZONE_OVERHEAD_BYTES = 256;
 
-  private static final int WITHDRAWN_ID_BYTES = 128;
-
   private static final class Entry {
     /** Newest first. */
     final LinkedHashSet<Decision> launches = new LinkedHashSet<>(2);
@@ -68,14 +65,12 @@ final class LaunchRegistry {
    *
    * @param initialDigest covers the effects of its first branches but, unlike their ids, no date
    * @param ambiguousIds its branches that a request has withdrawn from another launch only
-   * @param withdrawnIds the branches that requests have withdrawn from it
    */
   private record Usage(
       String launchId,
       List<BranchId> initialIds,
       ByteString initialDigest,
       Set<BranchId> ambiguousIds,
-      Set<BranchId> withdrawnIds,
       long launchBytes,
       Map<BranchId, Integer> addedBranchBytes) {}
 
@@ -129,7 +124,6 @@ final class LaunchRegistry {
             launch.getBranchIds(),
             computeEffectDigest(launch),
             new HashSet<>(),
-            new HashSet<>(),
             launchBytes,
             new HashMap<>()));
     usedBytes += launchBytes;
@@ -155,13 +149,6 @@ final class LaunchRegistry {
     getUsage(launch).ambiguousIds().remove(branchId);
     usedBytes -=
         Objects.requireNonNullElse(getUsage(launch).addedBranchBytes().remove(branchId), 0);
-  }
-
-  /** Lets a repetition of the withdrawal find {@code launch}. */
-  void recordWithdrawal(Decision launch, BranchId branchId) {
-    if (getUsage(launch).withdrawnIds().add(branchId)) {
-      usedBytes += WITHDRAWN_ID_BYTES;
-    }
   }
 
   /** Withdraws a branch, or ends its launch if a commit has fixed that launch's branches. */
@@ -224,41 +211,22 @@ final class LaunchRegistry {
         .map(this::markSelected);
   }
 
-  /** Returns the only launch of {@code id}. Throws {@link Problem} if there are several. */
-  Optional<Decision> findOnlyLaunch(DecisionId id) {
-    return selectLaunch(listLaunches(id), Function.identity());
-  }
-
-  /** Like {@link #findOnlyLaunch}, among the launches that have or have had {@code branchId}. */
-  Optional<Decision> findOnlyLaunchWithBranch(DecisionId id, BranchId branchId) {
-    List<Decision> launches = listLaunches(id);
-    launches.removeIf(
-        launch ->
-            !launch.getBranchIds().contains(branchId)
-                && !getUsage(launch).withdrawnIds().contains(branchId));
-    return selectLaunch(launches, Function.identity());
-  }
-
   /** Returns the newest launch for a read. Throws {@link Problem} if another has other branches. */
   Optional<Decision> findNewestOfEqualLaunches(DecisionId id) {
-    return selectLaunch(listLaunches(id), LaunchRegistry::computeEffectDigest);
-  }
-
-  /** Returns whether two launches began with equal branches, on any dates. */
-  boolean isRepetition(Decision launch, Decision other) {
-    return getUsage(launch).initialIds().equals(getUsage(other).initialIds())
-        || getUsage(launch).initialDigest().equals(getUsage(other).initialDigest());
-  }
-
-  private Optional<Decision> selectLaunch(
-      List<Decision> launches, Function<Decision, ?> keyFunction) {
-    if (launches.size() > 1 && launches.stream().map(keyFunction).distinct().count() > 1) {
+    List<Decision> launches = listLaunches(id);
+    if (launches.size() > 1 && launches.stream().map(LaunchRegistry::computeEffectDigest).distinct().count() > 1) {
       throw new Problem(
           409,
           "NOT_LAUNCHED",
           "the decision was launched more than once, possibly by another planner; pass the launch_id of your launch");
     }
     return launches.stream().findFirst().map(this::markSelected);
+  }
+
+  /** Returns whether two launches began with equal branches, on any dates. */
+  boolean isRepetition(Decision launch, Decision other) {
+    return getUsage(launch).initialIds().equals(getUsage(other).initialIds())
+        || getUsage(launch).initialDigest().equals(getUsage(other).initialDigest());
   }
 
   /** Returns the branches of all launches of {@code id}, without delaying their expiry. */
@@ -276,7 +244,7 @@ final class LaunchRegistry {
     selectionNanos.remove(launch);
     Usage usage = usages.remove(launch);
     if (usage != null) {
-      usedBytes -= usage.launchBytes() + (long) usage.withdrawnIds().size() * WITHDRAWN_ID_BYTES;
+      usedBytes -= usage.launchBytes();
       usage.addedBranchBytes().values().forEach(byteCount -> usedBytes -= byteCount);
     }
     entries.computeIfPresent(

@@ -106,7 +106,7 @@ class LaunchRegistryTest {
     assertThat(registry.listLaunches(id)).containsExactlyElementsOf(launches.reversed());
     registry.findLaunch(id, launches.get(0).getBranchIds());
     registry.findNamedLaunch(id, registry.getLaunchId(launches.get(1)));
-    registry.findOnlyLaunchWithBranch(id, launches.get(2).getBranchIds().getFirst());
+    registry.findLaunch(id, launches.get(2).getBranchIds().subList(0, 1));
     scheduler.advance(idleMs - 2_000);
 
     assertThat(registry.listLaunches(id)).hasSize(8).containsAll(launches.subList(0, 3));
