@@ -248,19 +248,11 @@ class GatewayIT {
     JsonNode secondId =
         gateway.postJson("/v1/decisions/add-branch", addition, 200).get("branch_id");
 
-    JsonNode remaining =
-        gateway.postJson(
-            "/v1/decisions/withdraw-branch",
-withdrawal,
-            200);
+    JsonNode remaining = gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 200);
 
     assertThat(remaining.get("branches").findValues("branch_id")).containsExactly(secondId);
     gateway.postJson("/v1/decisions/add-branch", addition, 200);
-    JsonNode repeated =
-        gateway.postJson(
-            "/v1/decisions/withdraw-branch",
-withdrawal,
-            200);
+    JsonNode repeated = gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 200);
     assertThat(repeated.get("branches").findValues("branch_id")).containsExactly(secondId);
     ObjectNode commit = createDecision("revised");
     commit.putArray("branch_ids").add(firstId);
@@ -319,7 +311,9 @@ withdrawal,
     gateway.postJson("/v1/decisions/withdraw-branch", withdrawal.put("launch_id", "gone"), 409);
 
     assertThat(
-            gateway.getJson("/v1/decisions/branches" + formatQuery("outlived")).findValues("branch_id"))
+            gateway
+                .getJson("/v1/decisions/branches" + formatQuery("outlived"))
+                .findValues("branch_id"))
         .isEqualTo(launched.findValues("branch_id"));
     gateway.postJson("/v1/decisions/abort", createDecision("outlived"), 200);
   }

@@ -134,7 +134,8 @@ class LimitedGatewayIT {
     gateway.postJson("/v1/decisions/commit", commit, 400);
 
     ObjectNode withdrawal = createWithdrawal("spelled", launch);
-    assertThat(gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409).get("code").asText())
+    assertThat(
+            gateway.postJson("/v1/decisions/withdraw-branch", withdrawal, 409).get("code").asText())
         .isEqualTo("CLOSED");
   }
 
@@ -209,9 +210,7 @@ class LimitedGatewayIT {
   }
 
   private void withdrawFirstBranch(String name, JsonNode launch) throws IOException {
-    gateway.postJson(
-        "/v1/decisions/withdraw-branch",
-createWithdrawal(name, launch), 200);
+    gateway.postJson("/v1/decisions/withdraw-branch", createWithdrawal(name, launch), 200);
   }
 
   private static ObjectNode createDecision(String name) {

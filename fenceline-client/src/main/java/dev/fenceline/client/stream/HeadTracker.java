@@ -172,7 +172,7 @@ final class HeadTracker {
                 StatusRequest.newBuilder()
                     .setRequestId(requestId)
                     .setIncludeDetails(listener.needsWaitingReservations())
-.setIncludeSettlement(listener.needsSettlement()))
+                    .setIncludeSettlement(listener.needsSettlement()))
             .build();
     boolean isSent = context.getConnection(group, replicaIndex).send(request);
     if (isSent) {

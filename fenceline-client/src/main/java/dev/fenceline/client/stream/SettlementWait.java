@@ -28,7 +28,8 @@ final class SettlementWait {
     long timestamp = status.getSettlement().getOldestUnsettledTimestamp();
     Report previous = reports.remove(replicaIndex);
     if (timestamp != 0) {
-      long firstNanos = previous != null && previous.timestamp() == timestamp ? previous.firstNanos() : nowNanos;
+      long firstNanos =
+          previous != null && previous.timestamp() == timestamp ? previous.firstNanos() : nowNanos;
       OptionalInt awaitedGroup =
           status.getWaitingReservationsCount() == 0
               ? OptionalInt.empty()

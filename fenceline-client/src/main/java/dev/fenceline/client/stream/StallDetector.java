@@ -157,7 +157,8 @@ final class StallDetector {
           "the handler has not processed the block with sequence=" + (handledSequence + 1);
       case UNSETTLED ->
           "a reservation waits for %s, and later commits on its resources wait for the reservation"
-              .formatted(awaitedGroup.isPresent() ? "group=" + awaitedGroup.getAsInt() : "its verdict");
+              .formatted(
+                  awaitedGroup.isPresent() ? "group=" + awaitedGroup.getAsInt() : "its verdict");
       case BACKLOG -> "it has not been current for over %d s".formatted(MAX_LAG.toSeconds());
       case SECOND_PROCESS ->
           "another process acknowledges blocks as %s; stop one of them"

@@ -214,7 +214,8 @@ final class LaunchRegistry {
   /** Returns the newest launch for a read. Throws {@link Problem} if another has other branches. */
   Optional<Decision> findNewestOfEqualLaunches(DecisionId id) {
     List<Decision> launches = listLaunches(id);
-    if (launches.size() > 1 && launches.stream().map(LaunchRegistry::computeEffectDigest).distinct().count() > 1) {
+    if (launches.size() > 1
+        && launches.stream().map(LaunchRegistry::computeEffectDigest).distinct().count() > 1) {
       throw new Problem(
           409,
           "NOT_LAUNCHED",
