@@ -128,9 +128,28 @@ final class DecisionIndex {
         : OptionalLong.empty();
   }
 
+  /** Returns the lease end for which every group retains its part of a commit. */
+  OptionalLong findGuaranteedLeaseEnd(RowKey decisionId) {
+    NamedDecisionRow row = rules.retainsCommitsByLeaseEnd() ? readNamedRow(decisionId) : null;
+    if (row == null || !row.hasLastLeaseEnd()) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(
+        row.hasGuaranteedLeaseEnd() ? row.getGuaranteedLeaseEnd() : row.getLastLeaseEnd());
+  }
+
+  /** Lowers the lease end that the home reports for a commit, but keeps its outcome as long. */
+  void limitGuaranteedLeaseEnd(RowKey decisionId, long leaseEnd) {
+    if (!DecisionIds.isCompensation(decisionId)
+        && leaseEnd < findGuaranteedLeaseEnd(decisionId).orElse(Long.MIN_VALUE)) {
+      namedRows.putRow(
+          decisionId, readNamedRow(decisionId).toBuilder().setGuaranteedLeaseEnd(leaseEnd).build());
+    }
+  }
+
   /** Adds a recorded outcome to {@code verdict}, and how long it is retained. */
   Verdict.Builder addOutcome(Verdict.Builder verdict, RowKey decisionId, DecisionOutcome outcome) {
-    findLastLeaseEnd(decisionId).ifPresent(verdict::setLastLeaseEnd);
+    findGuaranteedLeaseEnd(decisionId).ifPresent(verdict::setLastLeaseEnd);
     return verdict.setOutcome(outcome);
   }
 

@@ -9,7 +9,10 @@ import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionMigrationState;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.NamedDecisionRow;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Result;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +27,9 @@ import java.util.Objects;
 final class DecisionMigration {
   static final int MAX_ROWS_PER_STEP = 256;
   private static final int MAX_BLOCK_BYTES_PER_STEP = 8 << 20;
+
+  /** A participant may switch later than the home by the retention divided by this. */
+  private static final int MAX_SWITCH_LAG_DIVISOR = 2;
 
   private final WriteBuffer rows;
   private final DatedDecisionRows datedRows;
@@ -49,10 +55,11 @@ final class DecisionMigration {
   }
 
   /** Must precede each block of rules version 4. */
-  void startBlock(long sequence, CommitOrder commitOrder) {
+  void startBlock(long sequence, long timeMs, CommitOrder commitOrder) {
     if (state.getFirstSequence() == 0) {
       state
           .setFirstSequence(sequence)
+          .setFirstTime(timeMs / 1000)
           .setIsComplete(datedRows.isEmpty() && !commitOrder.mayHavePartlyAppliedCommit());
     }
   }
@@ -78,11 +85,24 @@ final class DecisionMigration {
           .setCompensation(
               datedRows.getRow(
                   DecisionIndex.createDecisionId(key.setIsCompensation(true).build())));
-      if (DecisionIndex.isCommitted(DecisionIndex.parseRow(row.getDecision()))) {
+      DecisionRow decision = DecisionIndex.parseRow(row.getDecision());
+      if (DecisionIndex.isCommitted(decision)) {
         row.setLastLeaseEnd(RetentionPolicy.UNKNOWN_LEASE_END);
+      }
+      if (mayBePrunedAtSwitch(date, decision.getOutcome())) {
+        row.setGuaranteedLeaseEnd(0);
       }
     }
     return row.build();
+  }
+
+  /** Earlier rules prune a commit's blocks by their time, before they prune its date. */
+  private boolean mayBePrunedAtSwitch(long date, DecisionOutcome outcome) {
+    long retentionSeconds = retention.policy.retentionSeconds();
+    return outcome.getKind() == OutcomeKind.COMMITTED
+        && retention.policy.computeRetentionStart(date, 0, outcome.getCommitTimestamp())
+                + retentionSeconds
+            <= state.getFirstTime() + retentionSeconds / MAX_SWITCH_LAG_DIVISOR;
   }
 
   /** Makes a later step copy the results of a commit that was partly applied at the switch. */

@@ -168,7 +168,8 @@ final class GroupState {
       rules.adoptConfig(block.config());
     }
     if (rules.retainsCommitsByLeaseEnd()) {
-      decisions.migration.startBlock(block.sequence(), commitOrder);
+      decisions.migration.startBlock(
+          block.sequence(), GroupClock.clampTimeMs(block.timeMs()), commitOrder);
     } else if (rules.indexesDecisionNames()) {
       decisions.datedRows.names.startIndex();
     }

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.wire.AbortRequest;
@@ -147,6 +148,10 @@ final class HomeRequests {
               .setSequence(state.sequence)
               .setAbortNonce(state.rules.recordsAbortNonce() ? request.getNonce() : 0)
               .build();
+      if (RepairIds.isRepair(decision)) {
+        // The mark of the missing part needs this outcome for as long as it is retained itself.
+        state.decisions.retainCommit(decisionId, RetentionPolicy.UNKNOWN_LEASE_END);
+      }
       recordOutcome(decisionId, EncodedVerdict.fromOutcome(outcome));
     }
     return Results.encodeVerdict(state.decisions.addOutcome(verdict, decisionId, outcome));
@@ -198,7 +203,7 @@ final class HomeRequests {
     if (verdict.isOutcome) {
       state
           .decisions
-          .findLastLeaseEnd(decisionId)
+          .findGuaranteedLeaseEnd(decisionId)
           .ifPresent(end -> writer.putOptionalNumber(Verdict.LAST_LEASE_END_FIELD_NUMBER, end));
     }
     return UnsafeByteOperations.unsafeWrap(writer.takeAsField(Result.VERDICT_FIELD_NUMBER));

@@ -109,7 +109,9 @@ final class Queries {
             answer.setOutcome(readOutcome(query.getOutcome(), query.getIsDateImplicit(), rules));
         case APPLIED_EFFECTS ->
             answer.setAppliedEffects(
-                readApplied(reader, query.getAppliedEffects(), query.getAppliedResource()));
+                isKnownUninvolved(query)
+                    ? AppliedEffectsAnswer.getDefaultInstance()
+                    : readApplied(reader, query.getAppliedEffects(), query.getAppliedResource()));
         case RESOURCE_LIST -> {
           state.budget.addCost((long) Limits.MAX_PAGE_SIZE * BlockBudget.EFFECT_COST);
           answer
@@ -314,6 +316,16 @@ final class Queries {
       answer
           .setOutcome(row.getOutcome())
           .setRetentionDate(retentionDate > decision.getDate() ? retentionDate : 0);
+      if (rules.retainsCommitsByLeaseEnd()
+          && Restores.isBranchIncomplete(decision, row.getOutcome())) {
+        answer.setGuaranteedRetentionDate(
+            state.retention.policy.computeRetentionDate(
+                decision.getDate(),
+                state
+                    .decisions
+                    .findGuaranteedLeaseEnd(DecisionIndex.createDecisionId(decision))
+                    .orElse(0)));
+      }
     } else if (isDateImplicit && rules.retainsCommitsByLeaseEnd()) {
       answer.setFirstCoveredDate(Math.min(state.retention.getDateFloor(), requested.getDate()));
     }
@@ -322,6 +334,12 @@ final class Queries {
 
   private long findRetentionDate(DecisionKey decision) {
     return state.decisions.findRetentionDate(DecisionIndex.createDecisionId(decision));
+  }
+
+  /** Returns whether the group lacks a row that it would still have if it had a part. */
+  private boolean isKnownUninvolved(Query query) {
+    return !state.retention.isPruned(query.getGuaranteedRetentionDate())
+        && state.decisions.isPruned(query.getAppliedEffects());
   }
 
   /** Merges the decision's results into one, since each of them repeats the whole part. */

@@ -114,6 +114,7 @@ final class RestoreInspector {
     DecisionRow row = state.decisions.getRow(decisionId);
     DecisionState.Builder description =
         DecisionState.newBuilder().setIsPruned(state.decisions.isPruned(decision));
+    state.decisions.findLastLeaseEnd(decisionId).ifPresent(description::setLastLeaseEnd);
     if (DecisionIndex.isDecided(row)) {
       description.setOutcome(row.getOutcome());
     }

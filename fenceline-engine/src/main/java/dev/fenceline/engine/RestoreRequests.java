@@ -236,10 +236,20 @@ final class RestoreRequests {
     state.restores.checkNotSuspended();
     checkTimestamp(request.getCompleteAttempt().getCommitTimestamp());
     Verdict verdict = parallelAttempts.completeAttempt(request.getCompleteAttempt());
+    if (verdict != null) {
+      limitGuaranteedLeaseEnd(request, verdict.getDecision());
+    }
     return verdict == null
         ? null
         : Results.encodeVerdict(
             verdict.toBuilder().setAttemptId(Restores.computeRequestDigest(request)));
+  }
+
+  private void limitGuaranteedLeaseEnd(RestoreRequest request, DecisionKey decision) {
+    if (request.hasGuaranteedLeaseEnd()) {
+      state.decisions.limitGuaranteedLeaseEnd(
+          DecisionIndex.createDecisionId(decision), request.getGuaranteedLeaseEnd());
+    }
   }
 
   private ByteString resolveAttempt(Principal sender, ByteString attempt) throws RefusalException {
@@ -319,6 +329,7 @@ final class RestoreRequests {
           .filter(part -> part.getGroup() != state.group)
           .forEach(part -> state.retention.recordCommit(part.getGroup(), decision.getDate()));
     }
+    limitGuaranteedLeaseEnd(request, decision);
     return Results.encodeVerdict(
         Verdict.newBuilder()
             .setDecision(decision)

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseRetentionTest {
   private static final String HOME_ACCOUNT = "T01/z0/account";
@@ -254,6 +256,53 @@ class LeaseRetentionTest {
         .isEqualTo(START_TIME + RetentionPolicy.MAX_EXTENDED_SECONDS);
     commitInBothGroups(createCompensation(booking.getDecision()).build());
     assertThat(participant.readResource(ACCOUNT).getBalance()).isZero();
+  }
+
+  /** At the second age, only a participant that switches later can have pruned its part. */
+  @ParameterizedTest
+  @ValueSource(longs = {RETENTION_SECONDS, RETENTION_SECONDS / 2})
+  void promisesNoLongerRetentionForACommitThatMayBePrunedAtTheSwitch(long ageSeconds) {
+    setRules(RulesVersion.V3);
+    Attempt booking = createBooking();
+    Reply verdict = commitInBothGroups(booking);
+    cluster.timeMs += ageSeconds * 1000;
+    setRules(RulesVersion.V4);
+    migrateDecisions();
+    pruneAt(LEASE_END);
+
+    Reply replay = cluster.commitAttempt(booking);
+    assertThat(replay.getOutcome()).isEqualTo(verdict.getOutcome());
+    assertThat(computeRetainedUntil(replay)).isEqualTo(computeRetainedUntil(verdict));
+  }
+
+  @Test
+  void answersThatItHasNoPartUntilItHasPrunedTheGuaranteedRetentionDate() {
+    Attempt booking = cluster.createAttempt(acquireLease(HOME_BERTH, 0, LEASE_END));
+    cluster.commitAttempt(booking);
+    Query.Builder query =
+        Query.newBuilder()
+            .setAppliedEffects(booking.getDecision())
+            .setGuaranteedRetentionDate(LEASE_END);
+
+    pruneAt(LEASE_END);
+    assertThat(readApplied(participant, booking.getDecision()).hasRefusal()).isTrue();
+    assertThat(participant.readAnswer(query).hasAppliedEffects()).isTrue();
+    assertThat(home.readAnswer(query).getAppliedEffects().getAppliedCount()).isOne();
+
+    pruneAt(LEASE_END + 2 * RETENTION_SECONDS);
+    assertThat(home.readAnswer(query).getRefusal().getCode())
+        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+  }
+
+  @Test
+  void keepsTheAbortOfARepairAsLongAsItsMark() {
+    DecisionKey repair =
+        RepairIds.createRepairId(cluster.config, cluster.createDecision(), 0).orElseThrow();
+    DecisionOutcome outcome = cluster.abortDecision(repair).getOutcome();
+    pruneAt(LEASE_END);
+
+    assertThat(home.readAnswer(Query.newBuilder().setOutcome(repair)).getOutcome().getOutcome())
+        .isEqualTo(outcome);
   }
 
   @Test

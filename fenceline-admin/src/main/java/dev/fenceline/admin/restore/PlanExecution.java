@@ -89,15 +89,18 @@ final class PlanExecution {
   }
 
   private static RestoreRequest.Builder createPin(GroupPlan group, ImportedOutcome pinned) {
+    RestoreRequest.Builder step = RestoreRequest.newBuilder();
+    if (pinned.hasGuaranteedLeaseEnd()) {
+      step.setGuaranteedLeaseEnd(pinned.getGuaranteedLeaseEnd());
+    }
     return group.hasRestore()
-        ? RestoreRequest.newBuilder().setImportOutcome(pinned)
-        : RestoreRequest.newBuilder()
-            .setCompleteAttempt(
-                Restores.describeCommit(
-                    Verdict.newBuilder()
-                        .setDecision(pinned.getDecision())
-                        .setOutcome(pinned.getOutcome())
-                        .build()));
+        ? step.setImportOutcome(pinned)
+        : step.setCompleteAttempt(
+            Restores.describeCommit(
+                Verdict.newBuilder()
+                    .setDecision(pinned.getDecision())
+                    .setOutcome(pinned.getOutcome())
+                    .build()));
   }
 
   /**

@@ -75,7 +75,8 @@ final class RecoveryPlanner {
       getGroup(decision.homeGroup)
           .addOutcomesBuilder()
           .setDecision(decision.key)
-          .setOutcome(outcome);
+          .setOutcome(outcome)
+          .setGuaranteedLeaseEnd(decision.getGuaranteedLeaseEnd());
     }
     decision.partStates.forEach(
         (group, state) -> {

@@ -392,7 +392,11 @@ final class RecoveryScanner {
         WinnerPart commit =
             Restores.describeCommit(
                 Verdict.newBuilder().setDecision(decision.key).setOutcome(outcome).build());
-        listPartGroups(decision, decision.completeBranch(outcome))
+        DecisionOutcome completed = decision.completeBranch(outcome);
+        List<Integer> groups = listPartGroups(decision, completed);
+        groups.forEach(group -> decision.partStates.put(group, DecisionState.getDefaultInstance()));
+        // The scan misses a part whose block is pruned, so any group may retain one.
+        (Restores.isBranchIncomplete(decision.key, completed) ? sources.heads.keySet() : groups)
             .forEach(
                 group -> partsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(commit));
       }
@@ -407,7 +411,9 @@ final class RecoveryScanner {
         if (chain != null && chain.containsPart(part.getDecision(), part.getCommitTimestamp())) {
           state.setHasPart(true);
         }
-        getDecision(part.getDecision()).partStates.put(parts.getKey(), state.build());
+        ScannedDecision decision = getDecision(part.getDecision());
+        decision.addRetention(state.build());
+        decision.partStates.replace(parts.getKey(), state.build());
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -93,9 +94,30 @@ final class ScannedDecision {
   /** The state of the decision's compensation in the home. */
   DecisionState compensationState = DecisionState.getDefaultInstance();
 
+  private long lowestLeaseEnd = RetentionPolicy.UNKNOWN_LEASE_END;
+  private boolean isPrunedInAnyGroup;
+
   ScannedDecision(DecisionKey key, int homeGroup) {
     this.key = key;
     this.homeGroup = homeGroup;
+  }
+
+  /** Takes the state of a group that has or may have a part of the winner. */
+  void addRetention(DecisionState state) {
+    isPrunedInAnyGroup |= state.getIsPruned();
+    if (state.hasLastLeaseEnd()) {
+      lowestLeaseEnd = Math.min(lowestLeaseEnd, state.getLastLeaseEnd());
+    }
+  }
+
+  /**
+   * Returns a lease end for which every group retains its part. If no group knows the real one, a
+   * group that has pruned the date may have pruned a part.
+   */
+  long getGuaranteedLeaseEnd() {
+    return isPrunedInAnyGroup && lowestLeaseEnd == RetentionPolicy.UNKNOWN_LEASE_END
+        ? 0
+        : lowestLeaseEnd;
   }
 
   void addAppliedCommit(WinnerPart commit) {

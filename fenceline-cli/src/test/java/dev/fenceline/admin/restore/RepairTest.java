@@ -13,6 +13,7 @@ import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
@@ -46,6 +47,32 @@ class RepairTest extends RecoveryTestBase {
 
       assertThat(List.of(0, 1, 2)).map(this::readBalance).containsOnly(3L);
     }
+  }
+
+  @Test
+  void reportsTheLeaseEndOfARunningParticipantForAnImportedOutcome() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLine(0), createLease(1, 1000));
+    loseGroups(0);
+    resumeGroups(List.of());
+
+    Request.Builder lookup = Request.newBuilder();
+    lookup.getAbortBuilder().setDecision(run.getDecision());
+    assertThat(
+            cluster
+                .executeRequest(0, Principal.ofCoordinator(0), lookup)
+                .getFirst()
+                .result()
+                .getVerdict()
+                .getLastLeaseEnd())
+        .isEqualTo(1002);
+    assertThat(
+            cluster
+                .groups
+                .get(0)
+                .readAnswer(Query.newBuilder().setOutcome(run.getDecision()))
+                .getOutcome()
+                .getGuaranteedRetentionDate())
+        .isEqualTo(run.getDecision().getDate());
   }
 
   @Test

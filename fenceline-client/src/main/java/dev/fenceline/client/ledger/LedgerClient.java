@@ -9,6 +9,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.internal.query.AppliedParts;
 import dev.fenceline.client.internal.query.BranchParts;
+import dev.fenceline.client.internal.query.PartReader;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
@@ -21,7 +22,6 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandState;
@@ -215,23 +215,18 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Fails if the winner has, or may have, a part in {@code group}, which has no result of it. */
   private CompletableFuture<Void> checkNoPart(int group, DecisionKey decision) {
-    return runQuery(
-            getConfig().getGroup(decision.getHome()),
-            Query.newBuilder().setOutcome(decision).build())
+    int homeGroup = getConfig().getGroup(decision.getHome());
+    return runQuery(homeGroup, Query.newBuilder().setOutcome(decision).build())
         .thenCompose(
             answer ->
                 BranchParts.checkAbsence(
                     getConfig().groupCount(),
                     decision,
                     answer.getOutcome().getOutcome(),
-                    other -> readAppliedAnswer(other, decision),
+                    new PartReader(
+                            homeGroup, decision, answer.getOutcome().getOutcome(), this::runQuery)
+                        ::readPart,
                     group));
-  }
-
-  private CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(
-      int group, DecisionKey decision) {
-    return runQuery(group, Query.newBuilder().setAppliedEffects(decision).build())
-        .thenApply(Answer::getAppliedEffects);
   }
 
   /**

@@ -16,7 +16,6 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.EffectFailure;
-import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.WaitingReservation;
@@ -152,15 +151,16 @@ public final class Explainer {
       return CompletableFuture.allOf();
     }
     DecisionKey decision = outcome.decision().toKey();
-    Query query = Query.newBuilder().setAppliedEffects(decision).build();
-    return BranchParts.readParts(
-            config.groupCount(),
+    PartReader reader =
+        new PartReader(
+            config.getGroup(decision.getHome()),
             decision,
             Outcomes.parseOutcome(outcome),
-            group ->
+            (group, query) ->
                 operations
                     .runQuery(group, query, Duration.ofNanos(Timing.STALL_NANOS))
-                    .thenApply(result -> result.answer().getAppliedEffects()))
+                    .thenApply(result -> result.answer()));
+    return BranchParts.readParts(config.groupCount(), decision, reader.outcome(), reader::readPart)
         .thenAccept(parts -> describeWinner(committed, parts, reasons));
   }
 

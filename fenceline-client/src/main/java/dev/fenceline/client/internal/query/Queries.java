@@ -176,8 +176,14 @@ public final class Queries {
 
   /** Reads what each group holds of the branch that {@code outcome} commits. */
   public CompletableFuture<BranchParts> readParts(DecisionId id, DecisionOutcome outcome) {
-    return BranchParts.readParts(
-        encoder.getGroupCount(), id.toKey(), outcome, group -> readAppliedAnswer(id, group));
+    PartReader reader =
+        new PartReader(
+            encoder.routeRead(id.home()),
+            id.toKey(),
+            outcome,
+            (group, query) ->
+                operations.runQuery(group, query).thenApply(ClusterOperations.QueryResult::answer));
+    return BranchParts.readParts(encoder.getGroupCount(), id.toKey(), outcome, reader::readPart);
   }
 
   /**

@@ -24,7 +24,6 @@ import dev.fenceline.protocol.wire.Result;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A branch has parts in groups 0 and 1, but its reconstructed outcome may list only the second. */
 final class LostPartsTest extends ScriptedTestBase {
@@ -46,6 +45,10 @@ final class LostPartsTest extends ScriptedTestBase {
       Answer.newBuilder().setAppliedEffects(AppliedEffectsAnswer.getDefaultInstance()).build();
   private static final Answer LOST =
       Answer.newBuilder().setRefusal(Refusal.newBuilder().setCode(ErrorCode.EFFECTS_LOST)).build();
+  private static final Answer PRUNED =
+      Answer.newBuilder()
+          .setRefusal(Refusal.newBuilder().setCode(ErrorCode.DATE_OUT_OF_RETENTION))
+          .build();
 
   @Test
   void reversesAPartThatTheOutcomeDoesNotList() {
@@ -84,24 +87,39 @@ final class LostPartsTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A group that has pruned the date cannot say that it had no part",
-      withExceptions = AssertionError.class)
   void compensatesAnIncompleteOutcomeAfterAnUninvolvedGroupHasPrunedItsDate() {
+    var compensation = compensateBesidePrunedGroup(EMPTY);
+    assertThat(compensation).isNotCompletedExceptionally();
+
+    home.answerReads(Answer.newBuilder().setOutcome(OutcomeAnswer.getDefaultInstance()), ALL);
+    cluster.scheduler.advance(60_000);
+    assertThat(getResult(compensation).reversingEffects())
+        .extracting(Effect::resource)
+        .containsExactly("T01/g1/account");
+  }
+
+  @Test
+  void reversesNothingIfAGroupHasAlsoPrunedTheGuaranteedRetentionDate() {
+    assertThat(getFailureCode(compensateBesidePrunedGroup(PRUNED)))
+        .isEqualTo(FencelineException.Code.DATE_OUT_OF_RETENTION);
+  }
+
+  /** Group 2 refuses the first read, and gives {@code secondAnswer} to the one with the date. */
+  private CompletableFuture<Compensation> compensateBesidePrunedGroup(Answer secondAnswer) {
     var compensation = client.compensate(ID);
     answerOutcome(INCOMPLETE);
-
     home.answerReads(LOST.toBuilder(), ALL);
     remote.answerReads(createApplied(1).toBuilder(), ALL);
-    cluster
-        .groups
-        .get(2)
-        .answerReads(
-            Answer.newBuilder()
-                .setRefusal(Refusal.newBuilder().setCode(ErrorCode.DATE_OUT_OF_RETENTION)),
-            ALL);
-
-    assertThat(compensation).isNotCompletedExceptionally();
+    cluster.groups.get(2).answerReads(PRUNED.toBuilder(), ALL);
+    home.answerReads(
+        Answer.newBuilder()
+            .setOutcome(
+                OutcomeAnswer.newBuilder()
+                    .setOutcome(INCOMPLETE)
+                    .setGuaranteedRetentionDate(ID.date() + 86_400)),
+        ALL);
+    cluster.groups.get(2).answerReads(secondAnswer.toBuilder(), ALL);
+    return compensation;
   }
 
   @Test
