@@ -63,7 +63,7 @@ final class SimulatedBackups {
           Violations.Invariant.AGREEMENT, "with 3 final backups, " + description);
     }
     Backup backup = choice.input().backup();
-    oracle.observeRestore(group, restartEpoch, backup.chain());
+    oracle.observeRestore(group, restartEpoch, backup.chain(), keptSequence);
     cluster.getMonitor().forgetCheckpoints(group);
     List<LogRecord> records =
         backup.records().stream()

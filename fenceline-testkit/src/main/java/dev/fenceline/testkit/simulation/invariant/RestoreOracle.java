@@ -100,11 +100,12 @@ public final class RestoreOracle {
   }
 
   /**
-   * {@code backupChain} is the group's history at the time of the backup, which may end earlier.
+   * {@code backupChain} is the group's history at the time of the backup. It can exceed {@code
+   * keptSequence}, or lack kept blocks that the replicas have yet to commit.
    */
-  public void observeRestore(int group, long restartEpoch, List<BlockResults> backupChain) {
+  public void observeRestore(int group, long restartEpoch, List<BlockResults> backupChain, long keptSequence) {
     checkSafety();
-    chains.set(group, new ArrayList<>(backupChain));
+    chains.set(group, new ArrayList<>(backupChain.stream().limit(keptSequence).toList()));
     unplannedEpochs.put(group, restartEpoch);
     namedParts.keySet().removeIf(part -> part.group() == group);
   }
