@@ -20,4 +20,4 @@ and `accept-restore` leaves the group suspended. New pins always have the field,
 **A restore with its cut at the pin.** That rule was wrong. The keys can have changed before such a restore, and then a block that stolen keys signed above the pin verified as a lost one.
 A saved receipt of the restored history does not help, since it is the same in both orders. `certificate verify`, `audit` and the Node.js verifier now say `UNDECIDED`, also for the genuine lost blocks of ops/25.
 `OlderPinsIT.acceptsNoBlockAboveAPinThatTheRestoreHasFollowedWithoutSavedReceipts` failed before.
-`accept-restore` keeps the rule, because it could otherwise not read the external service's record of a restore that build 834f8e4 left suspended.
+`accept-restore` kept the rule [for longer](bug-restore-block-above-older-pin.md).

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.receipt;
 
+import java.util.function.Predicate;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -57,7 +58,29 @@ public final class OlderPins implements CertificateVerifier.OlderPinCheck {
   }
 
   @Override
-  public synchronized boolean isLostBeforePin(ClusterConfig config, ReceiptPin pin, Receipt signed)
+  public boolean isLostBeforePin(ClusterConfig config, ReceiptPin pin, Receipt signed)
+      throws InvalidCertificateException {
+    return isLostBeforePin(config, pin, signed, _ -> false);
+  }
+
+  /**
+   * Returns the check for the external service's record of the blocks that a restore has lost.
+   * {@code firstReceipt} is that of the block after the restore point. Only under the rules of a
+   * release before 0.2.0, which set no {@code kept_epoch}, can that block have recorded an older pin.
+   */
+  public CertificateVerifier.OlderPinCheck createRecordCheck(Receipt firstReceipt) {
+    Restore restore = Restores.getLastRestore(firstReceipt);
+    return (config, pin, signed) ->
+        isLostBeforePin(
+            config,
+            pin,
+            signed,
+            loss -> !restore.hasKeptEpoch() && loss.getKeptSequence() == restore.getKeptSequence());
+  }
+
+  /** {@code mayPrecedePin} selects the restores that count although their cut is at the pin. */
+  private synchronized boolean isLostBeforePin(
+      ClusterConfig config, ReceiptPin pin, Receipt signed, Predicate<Restore> mayPrecedePin)
       throws InvalidCertificateException {
     SavedEvidence evidence;
     try {
@@ -82,11 +105,10 @@ public final class OlderPins implements CertificateVerifier.OlderPinCheck {
     if (evidence.children().stream().anyMatch(child -> !followsRestoreAfter(child, signed))) {
       return false;
     }
-    // An acceptance must read the external service's record of those blocks.
-    if (declaredLosses.stream().anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
+    if (declaredLosses.stream().filter(mayPrecedePin).anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
       return true;
     }
-    if (evidence.restores().stream().anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
+    if (Stream.concat(evidence.restores().stream(), declaredLosses.stream()).anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
       throw new UndecidedCertificateException(
           pin,
           signed,

@@ -57,7 +57,7 @@ final class LedgerHistory {
   }
 
   private final RecoveryAccess access;
-  private final CertificateVerifier verifier;
+  private CertificateVerifier verifier;
   private long restartEpoch;
 
   LedgerHistory(RecoveryAccess access) {
@@ -85,6 +85,7 @@ final class LedgerHistory {
       checkRecordComplete(status, head);
       return;
     }
+    verifier = access.getRecordVerifier(head);
     Restore restore = Restores.getLastRestore(head);
     LinkedReceipts linked = collectLinkedReceipts(group, restore);
     ReceiptVisitor checkLink =

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.admin.GroupStatuses;
 import dev.fenceline.admin.membership.RestorePublisher;
 import dev.fenceline.admin.receipt.LinkedCertificates;
@@ -82,6 +83,14 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   @Override
   public CertificateVerifier getVerifier() {
     return verifier;
+  }
+
+  @Override
+  public CertificateVerifier getRecordVerifier(Receipt head) throws IOException {
+    return readPage(head.getGroup(), Restores.getLastRestore(head).getKeptSequence()).blocks().stream()
+        .findFirst()
+        .map(first -> verifier.withOlderPinCheck(olderPins.createRecordCheck(first.receipt())))
+        .orElse(verifier);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -24,6 +25,11 @@ public interface RecoveryAccess {
 
   /** Returns a verifier with the operator's keyring. */
   CertificateVerifier getVerifier();
+
+  /** Returns the verifier for the external service's record of the suspended group of {@code head}. */
+  default CertificateVerifier getRecordVerifier(Receipt head) throws IOException {
+    return getVerifier();
+  }
 
   /** Verifies a planner's certificate, which may be from an expired key set. */
   CertificateVerifier.CertifiedResult verifySavedCertificate(Certificate certificate)

@@ -1,7 +1,11 @@
 package dev.fenceline.cli.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.wire.Restore;
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.receipt.OlderPins;
 import dev.fenceline.admin.receipt.ReceiptDownload;
@@ -99,13 +103,25 @@ class OlderPinsIT extends ScriptedReplicasFixture {
   @Test
   void takesARestoreThatAwaitsItsAcceptanceFromTheGroup() throws Exception {
     savePin(createPin(restored, CUT_SEQUENCE), restartEpoch - 1);
-    var olderPins = new OlderPins(directory);
-    olderPins.addHead(restored.getBlock(CUT_SEQUENCE + 1).receipt());
-    var verifier =
-        new CertificateVerifier(directory.getConfig(), directory.loadKeyring(Principal.OPERATOR));
+    Receipt first = createFirstReceipt(Restore.Builder::clearKeptEpoch);
 
-    assertThat(verifier.withOlderPinCheck(olderPins).verifyProof(lost.getProof()).getSequence())
+    assertThat(verifyLostProof(createOlderPins(first).createRecordCheck(first)).getSequence())
         .isEqualTo(41);
+  }
+
+  @Test
+  void acceptsNoSavedCertificateAboveAPinAtTheCutOfASuspendedGroup() throws IOException {
+    savePin(createPin(group, CUT_SEQUENCE), 1);
+
+    assertUndecided(createOlderPins(createFirstReceipt(Restore.Builder::clearKeptEpoch)));
+  }
+
+  @Test
+  void acceptsNoRecordAboveAPinAtTheCutOfARestoreUnderLaterRules() throws IOException {
+    savePin(createPin(group, CUT_SEQUENCE), 1);
+    Receipt first = createFirstReceipt(restore -> restore.setKeptEpoch(0));
+
+    assertUndecided(createOlderPins(first).createRecordCheck(first));
   }
 
   /** The certificate is then of a block that the group has dropped, as stolen keys can sign it. */
@@ -143,6 +159,31 @@ class OlderPinsIT extends ScriptedReplicasFixture {
     saveRestoreChange();
 
     assertVerdict(lost, "INVALID");
+  }
+
+  private Receipt createFirstReceipt(Consumer<Restore.Builder> editRestore) {
+    Receipt.Builder first = restored.getBlock(CUT_SEQUENCE + 1).receipt().toBuilder();
+    editRestore.accept(first.getRestoresBuilder(0));
+    return first.build();
+  }
+
+  private OlderPins createOlderPins(Receipt head) {
+    var olderPins = new OlderPins(directory);
+    olderPins.addHead(head);
+    return olderPins;
+  }
+
+  private Receipt verifyLostProof(CertificateVerifier.OlderPinCheck check)
+      throws IOException, InvalidCertificateException {
+    return new CertificateVerifier(directory.getConfig(), directory.loadKeyring(Principal.OPERATOR))
+        .withOlderPinCheck(check)
+        .verifyProof(lost.getProof());
+  }
+
+  private void assertUndecided(CertificateVerifier.OlderPinCheck check) {
+    assertThatThrownBy(() -> verifyLostProof(check))
+        .isInstanceOf(InvalidCertificateException.class)
+        .hasMessageContaining("its cut exactly at the pin");
   }
 
   private void saveReceipts(SigningGroup history) throws Exception {
