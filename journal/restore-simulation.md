@@ -22,5 +22,6 @@
 **What failed.** The first seeds found [a replica that could not load its state](bug-redo-log-after-a-restore.md). Two other failures were the harness's own.
 It checked for missing parts while the block that applied one had no commit proof yet, and it replaced an honest key beside two liars.
 
-**Open.** 3 of the first 2,000 restore seeds fail. Seeds 6044 and 30604 are a [known issue](../docs/known-issues.md). Seed 19064 appears to be the oracle's error:
-when several groups restart at once, it checks a backup's chain before the first new block has cut it at the restore point.
+**The first failures.** 3 of the first 2,000 restore seeds failed. Seeds 6044 and 30604 found [a lost commit](bug-restore-recorded-votes.md). Seed 19064 was the oracle's error.
+It took the group's whole chain at the time of the backup, although the replica that was copied lagged by a block. The first new block cut that chain, but a second group that
+restarted at the same instant had it checked before. The oracle now cuts it at the kept sequence, so it drops only blocks that the restore has dropped, and every check remains.

@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.OrderedRead;
 import dev.fenceline.protocol.wire.ReadResult;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResumePruningRequest;
 import dev.fenceline.protocol.wire.Watermark;
@@ -120,6 +121,7 @@ final class BlockExecutor {
     }
     preparedByteCount = 0;
     List<PendingRequest> reads = new ArrayList<>();
+    RestoreAnswer.Builder declaration = RestoreAnswer.newBuilder();
     Iterator<byte[]> blockParts = block.parts().iterator();
     for (int index = 0; index < requests.size(); index += PREPARED_REQUEST_COUNT) {
       List<PendingRequest> prepared =
@@ -136,6 +138,10 @@ final class BlockExecutor {
           ByteString reply = createReply(request);
           results.setReply(request.resultIndex, reply);
           addOutboundResult(request, reply, results);
+          if (request.parsed.getKind() == Request.KindCase.COMMIT
+              && Results.getKind(reply) == Result.KindCase.VOTE) {
+            declaration.addVotedAttempts(Objects.requireNonNull(request.parsed.attempt()).bytes());
+          }
           if (request.parsed.getKind() == Request.KindCase.RESTORE
               && state.restores.isSuspended()) {
             // Reinstated results keep their original order, and are never merged.
@@ -153,6 +159,9 @@ final class BlockExecutor {
     appendApplied(results);
     if (!reads.isEmpty()) {
       answerReads(reads, results);
+    }
+    if (declaration.getVotedAttemptsCount() > 0 && state.rules.declaresVotedAttempts()) {
+      results.appendResult(Result.newBuilder().setRestore(declaration).build().toByteArray());
     }
     if (state.rules.declaresRestoredReservations()) {
       state

@@ -290,6 +290,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
+  boolean declaresVotedAttempts() {
+    return version.isAtLeast(V4);
+  }
+
   boolean declaresRestoredReservations() {
     return version.isAtLeast(V4);
   }

@@ -1,6 +1,5 @@
 package dev.fenceline.admin.receipt;
 
-import java.util.function.Predicate;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -66,7 +66,8 @@ public final class OlderPins implements CertificateVerifier.OlderPinCheck {
   /**
    * Returns the check for the external service's record of the blocks that a restore has lost.
    * {@code firstReceipt} is that of the block after the restore point. Only under the rules of a
-   * release before 0.2.0, which set no {@code kept_epoch}, can that block have recorded an older pin.
+   * release before 0.2.0, which set no {@code kept_epoch}, can that block have recorded an older
+   * pin.
    */
   public CertificateVerifier.OlderPinCheck createRecordCheck(Receipt firstReceipt) {
     Restore restore = Restores.getLastRestore(firstReceipt);
@@ -105,10 +106,13 @@ public final class OlderPins implements CertificateVerifier.OlderPinCheck {
     if (evidence.children().stream().anyMatch(child -> !followsRestoreAfter(child, signed))) {
       return false;
     }
-    if (declaredLosses.stream().filter(mayPrecedePin).anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
+    if (declaredLosses.stream()
+        .filter(mayPrecedePin)
+        .anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
       return true;
     }
-    if (Stream.concat(evidence.restores().stream(), declaredLosses.stream()).anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
+    if (Stream.concat(evidence.restores().stream(), declaredLosses.stream())
+        .anyMatch(restore -> KnownRestores.isCutPinned(restore, pin))) {
       throw new UndecidedCertificateException(
           pin,
           signed,

@@ -1,13 +1,18 @@
 package dev.fenceline.admin.restore;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.InspectedReservation;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReinstatedHeads;
 import dev.fenceline.protocol.wire.RestoreAnswer;
@@ -20,10 +25,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * What follows a suspended group's restore point: the contiguous blocks of the external service's
@@ -40,6 +48,12 @@ final class CertifiedChain {
   private final LongSet outcomeKeys = new LongOpenHashSet();
   private final LongSet partKeys = new LongOpenHashSet();
 
+  /** By id, the parallel attempts for which the record has the home's vote, but no verdict. */
+  private final Map<ByteString, ParsedAttempt> openAttempts = new LinkedHashMap<>();
+
+  /** The ids of the attempts that the backup reserves. */
+  private final Set<ByteString> reservedAttemptIds;
+
   /** By commit timestamp. */
   private final Map<Long, PartialPart> partialParts = new TreeMap<>();
 
@@ -53,7 +67,12 @@ final class CertifiedChain {
   private long resultCount;
   private boolean hasDroppedBlock;
 
-  CertifiedChain(RecoverySession session, Inspection head) {
+  CertifiedChain(
+      RecoverySession session, Inspection head, List<InspectedReservation> reservations) {
+    reservedAttemptIds =
+        reservations.stream()
+            .map(reserved -> StreamBlock.parseResult(reserved.getVote()).getVote().getAttemptId())
+            .collect(Collectors.toSet());
     this.session = session;
     this.head = head;
     resumedRestartEpoch = Restores.getKeptRestartEpoch(head.receipt());
@@ -85,6 +104,13 @@ final class CertifiedChain {
   }
 
   private void indexResult(Result result) {
+    for (ByteString bytes : result.getRestore().getVotedAttemptsList()) {
+      ParsedAttempt attempt = ParsedAttempt.parseAttempt(session.getConfig(), bytes);
+      openAttempts.put(attempt.id(), attempt);
+    }
+    if (result.getVerdict().hasOutcome() || result.getVerdict().hasRelease()) {
+      openAttempts.remove(result.getVerdict().getAttemptId());
+    }
     if (result.getVerdict().hasOutcome()) {
       outcomeKeys.add(
           computeKey(
@@ -114,6 +140,21 @@ final class CertifiedChain {
     if (!unapplied.isEmpty()) {
       partialParts.put(applied.getCommitTimestamp(), new PartialPart(applied, unapplied));
     }
+  }
+
+  /** Lists the parallel attempts of this home that only their votes can decide. */
+  List<ParsedAttempt> listOpenAttempts() {
+    return List.copyOf(openAttempts.values());
+  }
+
+  /**
+   * Returns whether the backup lacks {@code outcome}, whose home is this group. Any later block can
+   * repeat an outcome, also one that an earlier restore has imported with its original sequence.
+   */
+  boolean isOutcomeLost(DecisionOutcome outcome) {
+    return reservedAttemptIds.contains(outcome.getAttemptId())
+        || (outcome.getEpoch() >= Restores.getKeptRestartEpoch(head.receipt())
+            && Restores.isLost(head.getRestore(), outcome.getEpoch(), outcome.getSequence()));
   }
 
   boolean containsOutcome(DecisionKey decision, long commitTimestamp) {

@@ -1,6 +1,5 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.admin.GroupStatuses;
 import dev.fenceline.admin.membership.RestorePublisher;
 import dev.fenceline.admin.receipt.LinkedCertificates;
@@ -30,6 +29,7 @@ import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.transport.NettyNode;
@@ -87,7 +87,9 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
 
   @Override
   public CertificateVerifier getRecordVerifier(Receipt head) throws IOException {
-    return readPage(head.getGroup(), Restores.getLastRestore(head).getKeptSequence()).blocks().stream()
+    return readPage(head.getGroup(), Restores.getLastRestore(head).getKeptSequence())
+        .blocks()
+        .stream()
         .findFirst()
         .map(first -> verifier.withOlderPinCheck(olderPins.createRecordCheck(first.receipt())))
         .orElse(verifier);

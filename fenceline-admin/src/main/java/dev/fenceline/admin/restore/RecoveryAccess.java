@@ -1,6 +1,5 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -10,6 +9,7 @@ import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
 import java.util.List;
@@ -26,7 +26,9 @@ public interface RecoveryAccess {
   /** Returns a verifier with the operator's keyring. */
   CertificateVerifier getVerifier();
 
-  /** Returns the verifier for the external service's record of the suspended group of {@code head}. */
+  /**
+   * Returns the verifier for the external service's record of the suspended group of {@code head}.
+   */
   default CertificateVerifier getRecordVerifier(Receipt head) throws IOException {
     return getVerifier();
   }

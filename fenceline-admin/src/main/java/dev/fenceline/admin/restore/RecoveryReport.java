@@ -117,7 +117,9 @@ public final class RecoveryReport implements Closeable {
     getFile(suspendedGroup).writeEffects(source, ReportFile.Finding.EFFECTS, part);
   }
 
-  void addRecordedBlock(int suspendedGroup, LedgerHistory.RecordedBlock block) throws IOException {
+  void addRecordedBlock(CertifiedChain chain, LedgerHistory.RecordedBlock block)
+      throws IOException {
+    int suspendedGroup = chain.head.getGroup();
     ReportFile file = getFile(suspendedGroup);
     for (Result result : block.results()) {
       if (result.hasApplied()) {
@@ -127,7 +129,8 @@ public final class RecoveryReport implements Closeable {
                 ? ReportFile.Finding.EFFECTS
                 : ReportFile.Finding.UNCERTIFIED_EFFECTS,
             Restores.describePart(suspendedGroup, result.getApplied()));
-      } else if (result.getVerdict().hasOutcome()) {
+      } else if (result.getVerdict().hasOutcome()
+          && chain.isOutcomeLost(result.getVerdict().getOutcome())) {
         file.writeOutcome(RecoverySource.LEDGER, result.getVerdict());
       }
     }

@@ -60,6 +60,11 @@ final class RecoveryScanner {
     for (int group : sources.heads.keySet()) {
       scanReservations(group);
     }
+    for (CertifiedChain chain : sources.chains.values()) {
+      chain
+          .listOpenAttempts()
+          .forEach(attempt -> getDecision(attempt.attempt().getDecision()).addAttempt(attempt));
+    }
     resolveAttempts();
     for (int group : sources.heads.keySet()) {
       scanUnappliedCommits(group);
@@ -336,8 +341,7 @@ final class RecoveryScanner {
         (group, chain) -> {
           boolean isLost =
               group == getHomeGroup(verdict.getDecision())
-                  ? Restores.isLost(
-                      chain.head.getRestore(), outcome.getEpoch(), outcome.getSequence())
+                  ? chain.isOutcomeLost(outcome)
                   : mayHaveLostPart(group, verdict.getDecision(), outcome);
           if (isLost && !source.equals(RecoverySource.ofGroup(group))) {
             sources.report.addOutcome(group, source, verdict);

@@ -106,18 +106,18 @@ final class RecoverySources {
   private void openChain(Inspection head) throws IOException {
     int group = head.getGroup();
     RestoreProgress progress = head.answer().getProgress();
+    List<InspectedReservation> reservations = session.listReservations(group);
     lossTimestamps.put(
         group,
         LongStream.concat(
-                session.listReservations(group).stream()
-                    .mapToLong(InspectedReservation::getProposedTimestamp),
+                reservations.stream().mapToLong(InspectedReservation::getProposedTimestamp),
                 LongStream.of(progress.getLowestUnboundTimestamp()))
             .filter(proposal -> proposal != 0)
             .map(proposal -> proposal - 1)
             .reduce(progress.getKeptTimestamp(), Math::min));
     lineages.put(group, new RestoreLineage(session.access, head.receipt()));
     checkRestores(RecoverySource.MEMBERSHIP_LOG, group, session.getLog().listRestores(group));
-    CertifiedChain chain = new CertifiedChain(session, head);
+    CertifiedChain chain = new CertifiedChain(session, head, reservations);
     chains.put(group, chain);
     chain.indexOwnBlocks();
     try {
@@ -125,7 +125,7 @@ final class RecoverySources {
           earlier,
           block -> {
             earlier.addReceipt(block.receipt());
-            report.addRecordedBlock(group, block);
+            report.addRecordedBlock(chain, block);
           });
     } catch (RestoreLineage.ConflictException exception) {
       report.addConflict(RecoverySource.LEDGER, exception);

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the sources of a recovery hold of one decision. */
 final class ScannedDecision {
-  /** An attempt that names a suspended group, and that some group holds without a verdict. */
+  /**
+   * An attempt that names a suspended group, and that some group or record holds without a verdict.
+   */
   static final class OpenAttempt {
     final ParsedAttempt attempt;
 

@@ -30,6 +30,21 @@ class RestoreLimitsTest extends RecoveryTestBase {
     checkSecondRestoreWithLowerEpoch(false);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A backup cannot be cut back to a signed restore point",
+      withExceptions = AssertionError.class)
+  void resumesFromABackupWithBlocksThatASignedRestoreHasDropped() throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    planner.commitEffects(0, false, Planner.createLine(0));
+    EngineGroup original = cluster.groups.get(0);
+    cluster.restoreGroup(original, 1);
+    resumeGroups(List.of());
+    cluster.restoreGroup(original, 2);
+
+    assertThat(cluster.acceptRestores(directory, List.of()).hasResumed()).isTrue();
+  }
+
   private void checkSecondRestoreWithLowerEpoch(boolean keepsMembershipLog) throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.get(0);

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -49,6 +50,20 @@ class Version3AcceptanceTest extends RecoveryTestBase {
     assertThat(repairParts(saveHistory(completed, imported, remote)))
         .containsExactly(PartStatus.State.NO_REPAIR, PartStatus.State.NO_REPAIR);
     assertThat(readBalance(0)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A block under rules version 3 lacks the attempt that names the branches",
+      withExceptions = AssertionError.class)
+  void keepsACommitThatSurvivesOnlyAsRecordedVotesOfVersion3() throws IOException {
+    Planner.Run run = certifyEffects(0, true, createLine(1));
+    List.of(0, 1).forEach(cluster::recordBlocks);
+    loseGroups(0, 1);
+
+    resumeGroups(List.of());
+
+    assertKeepsWinner(run);
   }
 
   @Test

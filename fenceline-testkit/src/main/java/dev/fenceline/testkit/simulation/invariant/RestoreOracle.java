@@ -103,7 +103,8 @@ public final class RestoreOracle {
    * {@code backupChain} is the group's history at the time of the backup. It can exceed {@code
    * keptSequence}, or lack kept blocks that the replicas have yet to commit.
    */
-  public void observeRestore(int group, long restartEpoch, List<BlockResults> backupChain, long keptSequence) {
+  public void observeRestore(
+      int group, long restartEpoch, List<BlockResults> backupChain, long keptSequence) {
     checkSafety();
     chains.set(group, new ArrayList<>(backupChain.stream().limit(keptSequence).toList()));
     unplannedEpochs.put(group, restartEpoch);
