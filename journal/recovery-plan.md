@@ -64,7 +64,6 @@ The plan had 5.6 MB. A repeated `group repair` took 6 s.
 ## Limits
 
 - A compensation call that spans a whole second restore, which loses its abort of a repair, can commit after `group repair` has committed that repair.
-- `fenceline check` reports a repaired part as unapplied.
 - A group with a signed restore and no backup at or below its restore point, or after it, cannot be accepted.
 
 ## Tests that went

@@ -314,7 +314,7 @@ class RestoreIT {
     checkReconstructedOutcome(
         remote,
         createCommand(1, "first"),
-        List.of(certified, (Outcome.Committed) reversal, recorded, late));
+        List.of(certified, (Outcome.Committed) reversal));
   }
 
   private void repairAfterResumption(Outcome.Committed late, Effect... effects) throws IOException {

@@ -1,5 +1,7 @@
 package dev.fenceline.testkit.check;
 
+import dev.fenceline.protocol.Limits;
+import com.google.protobuf.ByteString;
 import dev.fenceline.ledger.state.CommitPosition;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -128,19 +130,31 @@ final class CallChecker {
     }
     Candidate.Builder candidate = Candidate.newBuilder();
     parts.forEach(
-        (group, effects) ->
-            candidate.addParts(
-                PartReference.newBuilder()
-                    .setGroup(group)
-                    .setDigest(
-                        Digests.computeDigest(
-                            Digests.Domain.PART, PartCodec.encodePart(effects)))));
+        (group, effects) -> {
+          ByteString digest =
+              Digests.computeDigest(Digests.Domain.PART, PartCodec.encodePart(effects));
+          candidate.addPartsBuilder().setGroup(group).setDigest(digest);
+          index.getGroup(group).addRepairDigest(digest, computeRepairDigest(effects, digest));
+        });
     if (!Digests.computeBranchId(decision.key, candidate.build()).equals(branch.id())) {
       report.addViolation(
           Promise.P3,
           "%s: branch_id=%s is not the id of the effects that the call asked for"
               .formatted(decision, Digests.formatHex(branch.id())));
     }
+  }
+
+  /** A repair has the effects of its part without the commands. */
+  private static ByteString computeRepairDigest(List<Effect> effects, ByteString partDigest) {
+    List<Effect> repaired =
+        effects.stream().filter(effect -> !(effect instanceof Effect.ExternalCommand)).toList();
+    return repaired.size() == effects.size()
+        ? partDigest
+        : Digests.computeDigest(
+            Digests.Domain.PART,
+            repaired.isEmpty()
+                ? new byte[0]
+                : PartCodec.encodeSubset(repaired, Limits.MAX_EFFECTS_PER_BRANCH));
   }
 
   private void checkOutcomeRead(Call.ReadOutcome read, HistoryInstant start, HistoryInstant end) {

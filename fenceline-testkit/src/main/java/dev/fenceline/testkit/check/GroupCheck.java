@@ -37,6 +37,7 @@ final class GroupCheck {
   private final GroupHistory history;
   private final GroupParts parts;
   private final OutcomeLog outcomes;
+  private final RepairCheck repairs;
   private final LongArrayList receiptFingerprints = new LongArrayList();
   private long firstSequence = 1;
   private long lastSequence;
@@ -53,6 +54,7 @@ final class GroupCheck {
     this.history = context.index().getGroup(group);
     this.parts = new GroupParts(context.config());
     this.outcomes = new OutcomeLog(context.index(), context.report());
+    this.repairs = new RepairCheck(group, history, parts, context.report());
   }
 
   GroupParts getParts() {
@@ -124,6 +126,7 @@ final class GroupCheck {
       switch (StreamBlock.getKind(result)) {
         case VERDICT -> addVerdict(StreamBlock.parseResult(result).getVerdict());
         case APPLIED -> addApplied(result);
+        case RESTORE -> repairs.addMissingPart(StreamBlock.parseResult(result).getRestore().getRecordedMissingPart());
         default -> {}
       }
     }
@@ -134,6 +137,7 @@ final class GroupCheck {
         && outcomes.addOutcome(verdict, head, firstSequence)
         && verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
       parts.addCommit(verdict.getDecision(), verdict.getOutcome());
+      repairs.addCommit(verdict.getDecision(), verdict.getOutcome());
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.fenceline.testkit.check;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import dev.fenceline.client.ledger.LedgerClient;
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.HistoryRecord;
@@ -35,6 +39,9 @@ final class GroupHistory {
   /** The lowest version that a history read asked for and did not get, for each resource. */
   final Map<String, Long> omittedVersions = new HashMap<>();
 
+  /** By the digest of a winner's part, the digest of its repair's part. Both are prefixes. */
+  private final Long2LongMap repairDigests = new Long2LongOpenHashMap();
+
   /** The latest block that a certificate is for. */
   long lastCertifiedEpoch;
 
@@ -56,6 +63,16 @@ final class GroupHistory {
       lastCertifiedEpoch = epoch;
       lastCertifiedSequence = sequence;
     }
+  }
+
+  synchronized void addRepairDigest(ByteString partDigest, ByteString repairDigest) {
+    repairDigests.put(LedgerClient.getPrefix(partDigest), LedgerClient.getPrefix(repairDigest));
+  }
+
+  /** Returns true for any {@code repairDigest} if no history has the part's effects. */
+  boolean mayBeRepairOf(ByteString repairDigest, ByteString partDigest) {
+    long prefix = LedgerClient.getPrefix(repairDigest);
+    return repairDigests.getOrDefault(LedgerClient.getPrefix(partDigest), prefix) == prefix;
   }
 
   void addChangedResource(String resource) {

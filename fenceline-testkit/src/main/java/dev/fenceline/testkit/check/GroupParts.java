@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.check;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.EffectCursor;
@@ -79,6 +80,17 @@ final class GroupParts {
     if (!known.awaitedEffects().isEmpty()) {
       incomplete.put(fingerprint, known);
     }
+  }
+
+  /** If the part is applied under its own decision too, it counts twice. */
+  void addRepaired(DecisionKey decision, DecisionOutcome outcome, ByteString partDigest) {
+    long timestamp = outcome.getCommitTimestamp();
+    applied
+        .computeIfAbsent(config.getGroup(decision.getHome()), _ -> new PartSet())
+        .addPart(
+            Fingerprints.computePartFingerprint(
+                decision, outcome.getBranchId(), timestamp, partDigest),
+            timestamp);
   }
 
   private static boolean containsAll(BitSet set, BitSet subset) {
