@@ -52,4 +52,4 @@ A flag in each `Applied` result was rejected: it would have to pass through the 
 
 **Test.** `RestoredCommandsTest.reportsAnUnsettledReservationAboveTheResumeTimestampAsUnknown`, `runsANewCommandBelowARaisedBound`, and `RestoredTimestampTest.declaresTheUnsettledReservationsOnceForEachResumption`.
 
-**Cost.** One result of at most 64 KiB for each restore. Past 8,192 reservations, the timestamp rule applies and no command is `PENDING`.
+**Cost.** One result of at most 64 KiB for each restore. Past 8,192 reservations, no command is `PENDING`, and [each block names those that it applies](bug-skip-with-many-reservations.md).

@@ -20,5 +20,5 @@ membership log, and the replicas get a fork's evidence. A copy from before a rec
 
 **After a restore.** A restore discards the acknowledgement, and nothing then distinguishes an old copy from a current directory. So from protocol version 4, a shard that missed a restore stops at its next command until a recovery covers that restore.
 `external recover` prints the outages and can change them, because a `set-down` after the start would race with the waiting commands.
-A shard that missed a restore under 0.2.0 is not stopped, since that would halt delivery in the middle of an upgrade.
+A shard that missed a restore under 0.2.0 was at first not stopped, since that would halt delivery in the middle of an upgrade. [It is now.](bug-old-copy-after-an-earlier-restore.md)
 Tests: `RestoredCommandsTest.executesNoCommandFromACopyThatPrecedesAnOutageAndARestore`, and `MissedRestoreIT` on separate processes.

@@ -168,6 +168,7 @@ final class BlockExecutor {
           .restores
           .declareReservations(state.reservations)
           .ifPresent(result -> results.appendResult(result.toByteArray()));
+      state.restores.declareAppliedReservations(results);
     }
     return results;
   }
@@ -195,6 +196,9 @@ final class BlockExecutor {
   }
 
   private void appendApplied(ResultList results) {
+    if (state.rules.declaresRestoredReservations()) {
+      state.restores.onCommitsApplied(state.commitOrder.getVisibleCommits());
+    }
     state.commitOrder.appendApplied(state.sequence, state.retention.getPrunedSequence(), results);
   }
 

@@ -243,6 +243,11 @@ final class CommitOrder {
     visibleCommits.clear();
   }
 
+  /** Returns the commits for which the next {@link #appendApplied} appends a result. */
+  List<Commit> getVisibleCommits() {
+    return visibleCommits;
+  }
+
   /** Moves the old commits to the backlog, in the checkpoint at {@code sequence}. */
   void moveOldCommits(GroupClock clock, ExecutionRules rules, long sequence) {
     long maxTimestamp = clock.getTimestamp() - BACKLOG_AGE_MS * 1000;

@@ -149,7 +149,7 @@ final class ResourceRedoLog {
       long location = Outbox.createLocation(block.getSequence(), index);
       Applied applied = Outbox.parseApplied(results, location);
       if (!applied.hasDecision()) {
-        // A declaration of restored reservations follows the block's last Applied result.
+        // The declarations of restored reservations follow the block's last Applied result.
         break;
       }
       ResolvedPart part = resources.resolveTrustedPart(applied.getPart().toByteArray());

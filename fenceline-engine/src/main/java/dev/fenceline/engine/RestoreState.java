@@ -23,8 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +41,10 @@ final class RestoreState {
   private final List<Restore> restores;
   private final RestoreRow.Builder row;
   private final Map<Integer, PeerWatermark> peerWatermarks = new TreeMap<>();
+
+  /** For RestoreAnswer.applied_reservations of the executing block. */
+  private final SortedSet<Long> appliedFingerprints = new TreeSet<>();
+
   private boolean isSuspended;
   private boolean isRowChanged;
 
@@ -224,6 +231,34 @@ final class RestoreState {
     Result.Builder result = Result.newBuilder();
     result.getRestoreBuilder().setRestoredReservations(describeReservations(reservations));
     return Optional.of(result.build());
+  }
+
+  void onCommitsApplied(List<Commit> commits) {
+    long resumeTimestamp = row.getResumeTimestamp();
+    if (resumeTimestamp == 0) {
+      return;
+    }
+    for (Commit commit : commits) {
+      if (commit.admittedTimestamp <= resumeTimestamp) {
+        appliedFingerprints.add(Restores.computeFingerprint(commit.parseDecision()));
+      }
+    }
+  }
+
+  /** Names the restored reservations that the block applies, whatever their total count. */
+  void declareAppliedReservations(ResultList results) {
+    if (appliedFingerprints.isEmpty()) {
+      return;
+    }
+    for (List<Long> fingerprints :
+        appliedFingerprints.stream()
+            .gather(Gatherers.windowFixed(MAX_DECLARED_RESERVATIONS))
+            .toList()) {
+      Result.Builder result = Result.newBuilder();
+      result.getRestoreBuilder().addAllAppliedReservations(fingerprints);
+      results.appendResult(result.build().toByteArray());
+    }
+    appliedFingerprints.clear();
   }
 
   RestoredReservations describeReservations(Reservations reservations) {

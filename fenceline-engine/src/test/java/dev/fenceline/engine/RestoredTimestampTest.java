@@ -13,8 +13,10 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.Result;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bound on the commits that a restored group may apply a second time. */
@@ -154,10 +156,43 @@ class RestoredTimestampTest {
     assertThat(listDeclarations()).containsExactly(List.of());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void namesARestoredReservationInTheBlockThatAppliesIt(RulesVersion rules) {
+    cluster.getGroup(1).rules = rules;
+    Attempt attempt = cluster.createAttempt(postLine(ACCOUNT, 1));
+    TestGroup.Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+    restoreAndReadResumeTimestamp();
+    Attempt later = cluster.createAttempt(postLine(ACCOUNT, 1));
+    TestGroup.Reply laterVerdict = cluster.commitAttempt(later, cluster.reserveAttempt(1, later));
+    cluster.finalizeVerdict(1, laterVerdict);
+    assertThat(listAppliedReservations()).isEmpty();
+
+    cluster.finalizeVerdict(1, verdict);
+
+    assertThat(listAppliedReservations())
+        .isEqualTo(
+            rules == RulesVersion.V4
+                ? List.of(Restores.computeFingerprint(attempt.getDecision()))
+                : List.of());
+    commitLine();
+    assertThat(listAppliedReservations()).isEmpty();
+  }
+
+  private List<Long> listAppliedReservations() {
+    return streamRestoreAnswers()
+        .flatMap(answer -> answer.getAppliedReservationsList().stream())
+        .toList();
+  }
+
+  private Stream<RestoreAnswer> streamRestoreAnswers() {
+    return cluster.getGroup(1).blockResults.getLast().getResultsList().stream()
+        .map(result -> KeySpace.parseRow(Result.parser(), result.toByteArray()).getRestore());
+  }
+
   /** Returns the fingerprints of each declaration of restored reservations in the last block. */
   private List<List<Long>> listDeclarations() {
-    return cluster.getGroup(1).blockResults.getLast().getResultsList().stream()
-        .map(result -> KeySpace.parseRow(Result.parser(), result.toByteArray()).getRestore())
+    return streamRestoreAnswers()
         .filter(RestoreAnswer::hasRestoredReservations)
         .map(answer -> answer.getRestoredReservations().getDecisionFingerprintsList())
         .toList();

@@ -22,6 +22,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Divides a delivery into journal entries, each with one rule for its commands. */
@@ -76,31 +78,31 @@ final class DeliveryPlan {
         recoveries.getPolicy(restore) == CommandPolicy.SKIP
             ? RestoredCommits.ofRestore(restore)
             : RestoredCommits.ofEarlierSkip(restore);
-    List<DecisionKey> skippedDecisions =
-        skipped.maxReservedTimestamp() <= skipped.maxTimestamp()
-            ? List.of()
-            : parseBranches(block)
-                .filter(applied -> applied.getCommitTimestamp() > skipped.maxTimestamp())
-                .filter(skipped::containsCommit)
-                .map(Applied::getDecision)
-                .toList();
-    return new CommandRule(restore, skipped.maxTimestamp(), skippedDecisions);
+    return new CommandRule(restore, skipped.maxTimestamp(), listSkippedDecisions(skipped, block));
+  }
+
+  private static List<DecisionKey> listSkippedDecisions(
+      RestoredCommits skipped, VerifiedBlock block) {
+    if (skipped.maxReservedTimestamp() <= skipped.maxTimestamp()) {
+      return List.of();
+    }
+    Set<Long> appliedFingerprints =
+        parseRestoreAnswers(block.block())
+            .flatMap(answer -> answer.getAppliedReservationsList().stream())
+            .collect(Collectors.toSet());
+    return parseBranches(block)
+        .filter(applied -> applied.getCommitTimestamp() > skipped.maxTimestamp())
+        .filter(applied -> skipped.containsCommit(applied, appliedFingerprints))
+        .map(Applied::getDecision)
+        .toList();
   }
 
   /** Throws if {@code block} has a command that needs a choice of the operator. */
   private static void checkCommands(
       GroupState state, UnverifiedRestore restore, Delivery delivery, VerifiedBlock block)
       throws UncertainCommandException {
-    Recoveries recoveries = state.getRecoveries();
-    boolean mayLackOutage =
-        restore.getNeedsOutageConfirmation() && !recoveries.coversRestore(restore);
-    if (!mayLackOutage && recoveries.getPolicy(restore) != CommandPolicy.UNDECIDED) {
-      return;
-    }
-    RestoredCommits restored = RestoredCommits.ofRestore(restore);
-    if (parseBranches(block)
-        .filter(applied -> mayLackOutage || restored.containsCommit(applied))
-        .anyMatch(DeliveryPlan::hasCommand)) {
+    if (state.getRecoveries().needsRecovery(restore)
+        && parseBranches(block).anyMatch(DeliveryPlan::hasCommand)) {
       throw new UncertainCommandException(
           "group=%d was restored while this shard was stopped or recovering, so nothing shows whether its data is outdated. A command of sequence=%d may have run, or its resource may have been set down. Stop the shard, and run `fenceline external recover --directory D --index I --group %1$d --through-sequence %d` with `--commands execute` if the shard still has the data on which it last ran. Otherwise use `--commands skip`, and correct the outages that `external status` lists with `--set-down` and `--set-up`"
               .formatted(
@@ -130,11 +132,7 @@ final class DeliveryPlan {
             && restartEpoch >= updated.getRestartEpoch()
             && !receipt.getIsSuspended();
     if (isResumed) {
-      updated =
-          updated.toBuilder()
-              .setResumeTimestamp(readResumeTimestamp(block))
-              .setNeedsOutageConfirmation(findReservations(block).isPresent())
-              .build();
+      updated = updated.toBuilder().setResumeTimestamp(readResumeTimestamp(block)).build();
     }
     return addReservations(raiseTimestamps(updated, receipt), block);
   }

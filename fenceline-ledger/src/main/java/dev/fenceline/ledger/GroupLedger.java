@@ -220,8 +220,7 @@ public final class GroupLedger implements Closeable {
         .clearRestartEpoch()
         .clearResumeTimestamp()
         .clearSkipsCommands()
-        .clearReservations()
-        .clearNeedsOutageConfirmation();
+        .clearReservations();
   }
 
   /** Counts the commands through {@code sequence} as executed. */

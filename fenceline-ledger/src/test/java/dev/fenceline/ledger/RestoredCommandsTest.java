@@ -88,7 +88,10 @@ final class RestoredCommandsTest {
               createRestoredReceipt(3),
               createResumption(2),
               declareReservations(DECISION, RELEASED_DECISION)),
-          UNBOUNDED_BLOCKS.get(3),
+          createBlock(
+              createRestoredReceipt(4).setUnboundedCommitTimestamp(3),
+              createCommand(3),
+              declareApplied(DECISION)),
           createBlock(createRestoredReceipt(5), createCommand(4, RELEASED_DECISION)));
 
   private Path directory;
@@ -119,7 +122,8 @@ final class RestoredCommandsTest {
       throws IOException {
     addRecovery(100, 0, true);
     ledger.onPositionVerified(verifiedEpoch);
-    applyBlocks(BLOCKS);
+    applyBlocks(BLOCKS.subList(0, 3));
+    confirmOutages(BLOCKS.subList(3, 5));
     assertThat(readStates())
         .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
     assertThat(ledger.getDurableState().getRecoveries().getReplayEnd(0).getSequence()).isZero();
@@ -141,7 +145,8 @@ final class RestoredCommandsTest {
   void runsANewCommandAfterASkipDuringARestoreThatASecondOneReplaces() throws IOException {
     addRecovery(100, RESTART_EPOCH - 1, true);
     ledger.onPositionVerified(RESTART_EPOCH);
-    applyBlocks(BLOCKS);
+    applyBlocks(BLOCKS.subList(0, 3));
+    confirmOutages(BLOCKS.subList(3, 5));
     assertThat(readStates())
         .containsExactly(COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
@@ -163,8 +168,10 @@ final class RestoredCommandsTest {
     assertThat(readStates()).startsWith(COMMAND_UNKNOWN, COMMAND_EXECUTED);
   }
 
-  @Test
-  void executesNoCommandFromACopyThatPrecedesAnOutageAndARestore() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void executesNoCommandFromACopyThatPrecedesAnOutageAndARestore(boolean isAcceptedUnderVersion3)
+      throws IOException {
     Path emptyCopy = directory.resolveSibling("copy");
     Journal.format(emptyCopy);
     ledger.setOutage(Outage.newBuilder().setResource(CRANE).setIsDown(true).build());
@@ -174,7 +181,11 @@ final class RestoredCommandsTest {
     ledger.onPositionVerified(RESTART_EPOCH);
 
     applyBlocks(
-        List.of(createBlock(createRestoredReceipt(1), createResumption(3), declareReservations())));
+        List.of(
+            createBlock(
+                createRestoredReceipt(1),
+                createResumption(3),
+                isAcceptedUnderVersion3 ? Result.getDefaultInstance() : declareReservations())));
     List<DeliveredBlock> blocks = List.of(createBlock(createRestoredReceipt(2), createCommand(4)));
 
     assertThatThrownBy(() -> applyBlocks(blocks)).hasMessageStartingWith("COMMANDS_UNCERTAIN");
@@ -385,28 +396,26 @@ final class RestoredCommandsTest {
     assertThat(readState(CRANE, RELEASED_DECISION, 4)).isEqualTo(COMMAND_EXECUTED);
   }
 
-  /** The shard has run new commands since then, so the upgrade does not stop it. */
   @Test
   void learnsTheReservationsOfARestoreUnderVersion3AtTheUpgrade() throws IOException {
     ledger.onPositionVerified(RESTART_EPOCH);
     applyBlocks(
         List.of(
             createBlock(createRestoredReceipt(1), createResumption(3)),
-            createBlock(createRestoredReceipt(2), declareReservations(OTHER_DECISION)),
-            createBlock(createRestoredReceipt(3), createCommand(4))));
+            createBlock(createRestoredReceipt(2), declareReservations(OTHER_DECISION))));
+    addRecovery(2, RESTART_EPOCH, true);
+    applyBlocks(List.of(createBlock(createRestoredReceipt(3), createCommand(4))));
     assertThat(readStates().getLast()).isEqualTo(COMMAND_EXECUTED);
     assertThat(readState(CRANE, OTHER_DECISION, 10)).isEqualTo(COMMAND_UNKNOWN);
   }
 
   @Test
   void takesEveryDecisionForAReservationIfTheListHasOverflowed() throws IOException {
-    Result.Builder declaration = Result.newBuilder();
-    declaration.getRestoreBuilder().getRestoredReservationsBuilder().setIsOverflowed(true);
     addRecovery(1, RESTART_EPOCH, true);
     ledger.onPositionVerified(RESTART_EPOCH);
     applyBlocks(BLOCKS.subList(0, 2));
     applyBlocks(
-        List.of(createBlock(createRestoredReceipt(3), createResumption(2), declaration.build())));
+        List.of(createBlock(createRestoredReceipt(3), createResumption(2), declareOverflow())));
     assertThat(readStates()).containsOnly(COMMAND_UNKNOWN);
     applyBlocks(DECLARED_BLOCKS.subList(3, 5));
     assertThat(readStates().get(2)).isEqualTo(COMMAND_UNKNOWN);
@@ -415,16 +424,24 @@ final class RestoredCommandsTest {
 
   @Test
   void runsANewCommandAboveARaisedBound() throws IOException {
-    assertThat(applyNewCommandAfterARaisedBound(11)).isEqualTo(COMMAND_EXECUTED);
+    assertThat(applyNewCommandAfterARaisedBound(11, declareReservations(OTHER_DECISION)))
+        .isEqualTo(COMMAND_EXECUTED);
   }
 
   @Test
   void runsANewCommandBelowARaisedBound() throws IOException {
-    assertThat(applyNewCommandAfterARaisedBound(9)).isEqualTo(COMMAND_EXECUTED);
+    assertThat(applyNewCommandAfterARaisedBound(9, declareReservations(OTHER_DECISION)))
+        .isEqualTo(COMMAND_EXECUTED);
+  }
+
+  @Test
+  void runsANewCommandBelowARaisedBoundIfTheListHasOverflowed() throws IOException {
+    assertThat(applyNewCommandAfterARaisedBound(9, declareOverflow())).isEqualTo(COMMAND_EXECUTED);
   }
 
   /** The group resumes at timestamp 2, and a reservation of another resource commits at 10. */
-  private CommandState applyNewCommandAfterARaisedBound(long commitTimestamp) throws IOException {
+  private CommandState applyNewCommandAfterARaisedBound(long commitTimestamp, Result declaration)
+      throws IOException {
     Result.Builder reserved = createCommand(1).toBuilder();
     byte[] part =
         PartCodec.encodePart(List.of(new Effect.ExternalCommand("T01/quay/gate", "open")));
@@ -440,9 +457,11 @@ final class RestoredCommandsTest {
     applyBlocks(BLOCKS.subList(0, 2));
     applyBlocks(
         List.of(
+            createBlock(createRestoredReceipt(3), createResumption(2), declaration),
             createBlock(
-                createRestoredReceipt(3), createResumption(2), declareReservations(OTHER_DECISION)),
-            createBlock(createRestoredReceipt(4).setUnboundedCommitTimestamp(10), reserved.build()),
+                createRestoredReceipt(4).setUnboundedCommitTimestamp(10),
+                reserved.build(),
+                declareApplied(OTHER_DECISION)),
             createBlock(createRestoredReceipt(5), command.build())));
     assertThat(readState("T01/quay/gate", OTHER_DECISION, 10)).isEqualTo(COMMAND_UNKNOWN);
     return readState(CRANE, DECISION, commitTimestamp);
@@ -531,6 +550,13 @@ final class RestoredCommandsTest {
             .build());
   }
 
+  /** Asserts that the shard stops at {@code blocks}, and applies them after a recovery. */
+  private void confirmOutages(List<DeliveredBlock> blocks) throws IOException {
+    assertThatThrownBy(() -> applyBlocks(blocks)).hasMessageStartingWith("COMMANDS_UNCERTAIN");
+    addRecovery(blocks.getFirst().getSequence() - 1, RESTART_EPOCH, false);
+    applyBlocks(blocks);
+  }
+
   /** Restarts afterwards, so that each state comes from a replay of the journal. */
   private void applyBlocks(List<DeliveredBlock> blocks) throws IOException {
     ledger.applyDelivery(new Delivery(blocks, blocks.getLast().getPosition()));
@@ -565,6 +591,18 @@ final class RestoredCommandsTest {
         .getRestoredReservationsBuilder()
         .addAllDecisionFingerprints(
             Stream.of(decisions).map(Restores::computeFingerprint).toList());
+    return result.build();
+  }
+
+  private static Result declareOverflow() {
+    Result.Builder result = Result.newBuilder();
+    result.getRestoreBuilder().getRestoredReservationsBuilder().setIsOverflowed(true);
+    return result.build();
+  }
+
+  private static Result declareApplied(DecisionKey decision) {
+    Result.Builder result = Result.newBuilder();
+    result.getRestoreBuilder().addAppliedReservations(Restores.computeFingerprint(decision));
     return result.build();
   }
 

@@ -312,9 +312,7 @@ class RestoreIT {
     assertHealthy();
     recordLostCertificateAfterResumption(withheld);
     checkReconstructedOutcome(
-        remote,
-        createCommand(1, "first"),
-        List.of(certified, (Outcome.Committed) reversal));
+        remote, createCommand(1, "first"), List.of(certified, (Outcome.Committed) reversal));
   }
 
   private void repairAfterResumption(Outcome.Committed late, Effect... effects) throws IOException {

@@ -361,7 +361,7 @@ public final class GroupState implements AutoCloseable {
       CommandPacker refusedCommands) {
     if (entry.getSkippedDecisionsCount() > 0
         && entry.getSkippedDecisionsList().contains(applied.getDecision())) {
-      recoveries.onReservedCommandSkipped(applied.getDecision());
+      recoveries.onReservedCommandSkipped(applied.getDecision(), applied.getCommitTimestamp());
       return;
     }
     if (isCommandSkipped(entry, applied)) {

@@ -21,6 +21,9 @@ public final class Recoveries {
     UNDECIDED
   }
 
+  /** The limit of LedgerRecovery.skipped_fingerprints in a frame. */
+  private static final int MAX_SKIPPED_FINGERPRINTS = 65536;
+
   /** Oldest first. Only the last one can be in progress. */
   private final List<LedgerRecovery.Builder> recoveries = new ArrayList<>();
 
@@ -95,10 +98,26 @@ public final class Recoveries {
     return restore.getSkipsCommands() ? CommandPolicy.SKIP : policy;
   }
 
-  /** Returns whether the operator has run a recovery since {@code restore} began. */
-  public boolean coversRestore(UnverifiedRestore restore) {
-    return recoveries.stream()
-        .anyMatch(recovery -> recovery.getEndEpoch() > restore.getRestartEpoch());
+  /**
+   * Returns whether no command may run before the operator's next recovery. The journal may lack a
+   * command or an outage from before {@code restore}, whichever release accepted that.
+   */
+  public boolean needsRecovery(UnverifiedRestore restore) {
+    if (restore.getRestartEpoch() == 0
+        || recoveries.stream()
+            .anyMatch(recovery -> recovery.getEndEpoch() > restore.getRestartEpoch())) {
+      return false;
+    }
+    // An interrupted skip covers every command until the resumption. A copy of the state has the
+    // flag only for a restore that precedes it.
+    return !restore.getSkipsCommands() || (restore.getResumeTimestamp() > 0 && !endsWithCopy());
+  }
+
+  /** Only the range of a copy of the state starts at 0. */
+  private boolean endsWithCopy() {
+    return !recoveries.isEmpty()
+        && recoveries.getLast().getMinSkippedTimestamp() == 0
+        && recoveries.getLast().getMaxSkippedTimestamp() > 0;
   }
 
   /** Like {@link #getSkipEndSequence}, without the recoveries since {@code restartEpoch}. */
@@ -163,9 +182,16 @@ public final class Recoveries {
         .setSkippedCommandCount(recovery.getSkippedCommandCount() + 1);
   }
 
-  /** Leaves the range as it is, since new commands with lower timestamps run. */
-  void onReservedCommandSkipped(DecisionKey decision) {
+  /**
+   * Leaves the range as it is while the list has room, since new commands with lower timestamps
+   * run. Those in the range are reported as unknown.
+   */
+  void onReservedCommandSkipped(DecisionKey decision, long commitTimestamp) {
     LedgerRecovery.Builder recovery = recoveries.getLast();
+    if (recovery.getSkippedFingerprintsCount() == MAX_SKIPPED_FINGERPRINTS) {
+      onCommandSkipped(commitTimestamp);
+      return;
+    }
     long fingerprint = Restores.computeFingerprint(decision);
     if (!recovery.getSkippedFingerprintsList().contains(fingerprint)) {
       recovery.addSkippedFingerprints(fingerprint);

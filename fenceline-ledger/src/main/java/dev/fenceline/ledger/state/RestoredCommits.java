@@ -5,6 +5,7 @@ import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.RestoredReservations;
 import dev.fenceline.protocol.wire.UnverifiedRestore;
+import java.util.Set;
 
 /**
  * The commits that a lost history may have delivered too. Every new commit has a timestamp above
@@ -31,11 +32,17 @@ public record RestoredCommits(
         restore.getMaxReservedTimestamp());
   }
 
-  /** Requires that the stream has reached the commit's block. */
-  public boolean containsCommit(Applied applied) {
+  /**
+   * Requires that the stream has reached the commit's block.
+   *
+   * @param appliedFingerprints the restored reservations that this block declares as applied
+   */
+  public boolean containsCommit(Applied applied, Set<Long> appliedFingerprints) {
     return applied.getCommitTimestamp() <= maxTimestamp
         || (applied.getCommitTimestamp() <= maxReservedTimestamp
-            && isReserved(applied.getDecision()));
+            && (reservations.getIsOverflowed()
+                ? appliedFingerprints.contains(Restores.computeFingerprint(applied.getDecision()))
+                : isReserved(applied.getDecision())));
   }
 
   /** Returns whether {@link #containsCommit} can be true once the stream reaches the commit. */

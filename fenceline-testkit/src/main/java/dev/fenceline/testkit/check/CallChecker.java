@@ -1,8 +1,8 @@
 package dev.fenceline.testkit.check;
 
-import dev.fenceline.protocol.Limits;
 import com.google.protobuf.ByteString;
 import dev.fenceline.ledger.state.CommitPosition;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -20,7 +20,6 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.OutcomeKind;
-import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;

@@ -126,7 +126,9 @@ final class GroupCheck {
       switch (StreamBlock.getKind(result)) {
         case VERDICT -> addVerdict(StreamBlock.parseResult(result).getVerdict());
         case APPLIED -> addApplied(result);
-        case RESTORE -> repairs.addMissingPart(StreamBlock.parseResult(result).getRestore().getRecordedMissingPart());
+        case RESTORE ->
+            repairs.addMissingPart(
+                StreamBlock.parseResult(result).getRestore().getRecordedMissingPart());
         default -> {}
       }
     }

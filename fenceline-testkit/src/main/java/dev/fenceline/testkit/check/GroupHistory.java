@@ -1,14 +1,14 @@
 package dev.fenceline.testkit.check;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import dev.fenceline.client.ledger.LedgerClient;
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
