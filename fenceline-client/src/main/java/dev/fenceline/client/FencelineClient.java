@@ -124,6 +124,13 @@ public interface FencelineClient extends AutoCloseable {
   CompletableFuture<DecisionLookup> lookUpDecision(DecisionId id);
 
   /**
+   * Like {@link #lookUpDecision}, with the winner's effects. It reads from every group of the
+   * winner, needs a grant for each effect, and fails with {@code EFFECTS_LOST} if a restore has
+   * lost any.
+   */
+  CompletableFuture<DecisionEffects> lookUpEffects(DecisionId id);
+
+  /**
    * Explains why a decision waits or was rejected, or why its home group does not answer. It fails
    * if the read is refused for good, as without a grant or past retention.
    */

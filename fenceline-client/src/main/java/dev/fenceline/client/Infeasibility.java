@@ -12,18 +12,29 @@ import java.util.Optional;
  * @param effectIndex the index in {@link Branch#effects}
  * @param reason {@code DEPENDS_ON_RESERVATIONS} if it is unknown whether this effect fails or a
  *     later one on its resource
+ * @param conflictingLease the lease that an acquisition overlaps, or the one that has the start of
+ *     a release but does not match it. A speculation has none.
  */
 public record Infeasibility(
-    BranchId branchId, int effectIndex, Effect effect, FailureReason reason) {
+    BranchId branchId,
+    int effectIndex,
+    Effect effect,
+    FailureReason reason,
+    Optional<ResourceState.Lease> conflictingLease) {
+
+  public Infeasibility(BranchId branchId, int effectIndex, Effect effect, FailureReason reason) {
+    this(branchId, effectIndex, effect, reason, Optional.empty());
+  }
 
   /** Returns one sentence for a person. */
   public String formatMessage() {
-    return "effect %d%s on %s fails with %s%s"
+    return "effect %d%s on %s fails with %s%s%s"
         .formatted(
             effectIndex,
             reason == FailureReason.DEPENDS_ON_RESERVATIONS ? " or a later one" : "",
             Names.quote(effect.resource()),
             reason,
+            conflictingLease.map(Infeasibility::describeLease).orElse(""),
             findWarning().map("; "::concat).orElse(""));
   }
 
@@ -32,5 +43,10 @@ public record Infeasibility(
     return reason == FailureReason.LEASE_NOT_HELD
         ? InputRules.describeRelease(effect)
         : Optional.empty();
+  }
+
+  private static String describeLease(ResourceState.Lease lease) {
+    return "; holder=%s has the lease with start=%d and end=%d"
+        .formatted(Names.quote(lease.holder()), lease.start(), lease.end());
   }
 }

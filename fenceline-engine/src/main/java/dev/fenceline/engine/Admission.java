@@ -5,6 +5,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
+import dev.fenceline.protocol.wire.EffectFailure;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +64,20 @@ final class Admission {
         }
       }
     }
-    return failure == null
-        ? BLOCKED
-        : CandidateVote.newBuilder()
-            .setStatus(CandidateStatus.INFEASIBLE)
-            .setFailure(failure.toMessage(group))
-            .build();
+    return failure == null ? BLOCKED : createInfeasibleVote(part, failure, own);
+  }
+
+  CandidateVote createInfeasibleVote(
+      ResolvedPart part, Feasibility.Failure failure, @Nullable ReservedDecision own) {
+    EffectFailure message = failure.toMessage(group);
+    return CandidateVote.newBuilder()
+        .setStatus(CandidateStatus.INFEASIBLE)
+        .setFailure(
+            rules.namesConflicts()
+                ? Conflicts.addConflict(
+                    message, Feasibility.findEffect(part, failure.effectIndex()), own)
+                : message)
+        .build();
   }
 
   /** Returns whether a reservation in doubt is among the causes of a blocked part. */

@@ -203,6 +203,12 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
+  // Re-planning
+
+  boolean namesConflicts() {
+    return version.isAtLeast(V4);
+  }
+
   // Dates and retention
 
   boolean redirectsImplicitDates() {

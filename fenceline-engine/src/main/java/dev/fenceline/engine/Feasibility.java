@@ -74,7 +74,7 @@ final class Feasibility {
         : new Failure(firstIndex, FailureReason.DEPENDS_ON_RESERVATIONS);
   }
 
-  private static ResolvedEffect findEffect(ResolvedPart part, int effectIndex) {
+  static ResolvedEffect findEffect(ResolvedPart part, int effectIndex) {
     for (ResolvedEffect effect : part.effects) {
       if (effect.index == effectIndex) {
         return effect;
@@ -164,14 +164,25 @@ final class Feasibility {
 
   private static boolean canAcquire(
       ResolvedEffect effect, @Nullable Holds holds, @Nullable ReservedDecision own) {
+    return findOverlappingAcquire(effect) == null && !seekOverlappingLease(effect, holds, own);
+  }
+
+  /** Returns an earlier effect of the chain whose lease {@code effect} overlaps. */
+  static @Nullable ResolvedEffect findOverlappingAcquire(ResolvedEffect effect) {
     for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
       if (earlier.overlapsAcquire(effect) && earlier.releasedAtIndex > effect.index) {
-        return false;
+        return earlier;
       }
     }
+    return null;
+  }
+
+  /** Moves the calendar's cursor to an overlapping lease that nothing releases, if there is one. */
+  static boolean seekOverlappingLease(
+      ResolvedEffect effect, @Nullable Holds holds, @Nullable ReservedDecision own) {
     Calendar calendar = effect.resource.calendar;
     if (calendar == null || effect.isWindowKnownFree(calendar)) {
-      return true;
+      return false;
     }
     calendar.suggestPage(effect.pageIndex);
     long time = effect.first;
@@ -179,27 +190,36 @@ final class Feasibility {
       boolean isReleaseReserved =
           holds != null && holds.skipReleasedLeases(calendar, effect.second, own);
       if (!isReleaseReserved && !isReleasedBefore(effect, calendar.getStart())) {
-        return false;
+        return true;
       }
       time = calendar.getEnd();
     }
-    return true;
+    return false;
   }
 
   private static boolean canRelease(
       ResolvedEffect effect, @Nullable Holds holds, @Nullable ReservedDecision own) {
-    for (ResolvedEffect earlier = effect.previous; earlier != null; earlier = earlier.previous) {
-      if ((earlier.isAcquire() || earlier.isRelease()) && earlier.first == effect.first) {
-        boolean isHeld = earlier.isAcquire() && earlier.hasSameText(effect);
-        if (isHeld) {
-          earlier.releasedAtIndex = effect.index;
-        }
-        return isHeld;
+    ResolvedEffect earlier = findEarlierChange(effect);
+    if (earlier != null) {
+      boolean isHeld = earlier.isAcquire() && earlier.hasSameText(effect);
+      if (isHeld) {
+        earlier.releasedAtIndex = effect.index;
       }
+      return isHeld;
     }
     Calendar calendar = effect.resource.calendar;
     return (calendar != null && effect.seekReleasedLease(calendar))
         || (holds != null && holds.acquiresLease(effect, own));
+  }
+
+  /** Returns the last effect before {@code release} that acquires or releases at its start. */
+  static @Nullable ResolvedEffect findEarlierChange(ResolvedEffect release) {
+    for (ResolvedEffect earlier = release.previous; earlier != null; earlier = earlier.previous) {
+      if ((earlier.isAcquire() || earlier.isRelease()) && earlier.first == release.first) {
+        return earlier;
+      }
+    }
+    return null;
   }
 
   private static boolean canHaveVersion(

@@ -3,9 +3,7 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
-import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.ReasonCode;
@@ -42,19 +40,14 @@ final class LeaseOrigins {
           origins.size(),
           effects.size());
     }
+    ReservedDecision own = state.reservations.findDecision(DecisionIndex.createDecisionId(attempt));
     for (int index = 0; index < effects.size(); index++) {
       ResolvedEffect effect = effects.get(index);
       if (effect.isRelease()
           && !isHeld(effect, origins.get(index))
-          && !isAcquireReserved(state, attempt, effect)) {
-        return CandidateVote.newBuilder()
-            .setStatus(CandidateStatus.INFEASIBLE)
-            .setFailure(
-                EffectFailure.newBuilder()
-                    .setGroup(state.group)
-                    .setEffectIndex(effect.index)
-                    .setReason(FailureReason.LEASE_NOT_HELD))
-            .build();
+          && !isAcquireReserved(effect, own)) {
+        return state.admission.createInfeasibleVote(
+            part, new Feasibility.Failure(effect.index, FailureReason.LEASE_NOT_HELD), own);
       }
     }
     return null;
@@ -94,12 +87,8 @@ final class LeaseOrigins {
    * its home. Admission then blocks {@code release}: either its lease is absent, or that
    * reservation releases it too.
    */
-  private static boolean isAcquireReserved(
-      GroupState state, ParsedAttempt attempt, ResolvedEffect release) {
+  private static boolean isAcquireReserved(ResolvedEffect release, @Nullable ReservedDecision own) {
     Contention contention = release.resource.contention;
-    ReservedDecision own =
-        state.reservations.findDecision(
-            DecisionIndex.createDecisionId(attempt.attempt().getDecision()));
     return contention != null && contention.holds.acquiresLease(release, own);
   }
 

@@ -96,7 +96,7 @@ final class VisibleState {
     return Math.max(start, query.getFrom()) < Math.min(end, query.getTo());
   }
 
-  private static LeaseRecord createLease(long start, long end, String holder) {
+  static LeaseRecord createLease(long start, long end, String holder) {
     return LeaseRecord.newBuilder().setStart(start).setEnd(end).setHolder(holder).build();
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -25,9 +26,16 @@ class HoldIndexTest {
     CRC32 checksum = new CRC32();
     new HoldWorkload(seed)
         .runAttempts(1000)
-        .forEach(
-            vote -> checksum.update(vote.toBuilder().clearLastLeaseEnd().build().toByteArray()));
+        .forEach(vote -> checksum.update(clearVersion4Fields(vote).toByteArray()));
     assertThat(checksum.getValue()).isEqualTo(expectedChecksum);
+  }
+
+  private static CandidateVote clearVersion4Fields(CandidateVote vote) {
+    CandidateVote.Builder earlier = vote.toBuilder().clearLastLeaseEnd();
+    if (vote.hasFailure()) {
+      earlier.getFailureBuilder().clearConflictingLease();
+    }
+    return earlier.build();
   }
 
   @ParameterizedTest

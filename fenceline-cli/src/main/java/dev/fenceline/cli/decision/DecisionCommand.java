@@ -110,10 +110,19 @@ public final class DecisionCommand {
 
   @Command(name = "show", description = "Print a decision's outcome and certificate.")
   static final class Show extends NamedDecisionCommand {
+    @Option(
+        names = "--effects",
+        description = "Also print the winner's effects, and whether it was compensated.")
+    boolean includesEffects;
+
     @Override
     int runCommand(FencelineClient client) {
       DecisionId id = getDecisionId(client);
-      return printResult(ResultJson.formatLookup(id, client.lookUpDecision(id).join()), true);
+      return printResult(
+          includesEffects
+              ? ResultJson.formatDecisionEffects(id, client.lookUpEffects(id).join())
+              : ResultJson.formatLookup(id, client.lookUpDecision(id).join()),
+          true);
     }
   }
 

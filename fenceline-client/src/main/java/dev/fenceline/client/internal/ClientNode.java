@@ -6,6 +6,7 @@ import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionEffects;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.DecisionLookup;
@@ -178,6 +179,11 @@ public final class ClientNode implements ClientEndpoint {
   public CompletableFuture<DecisionLookup> lookUpDecision(DecisionId id) {
     admitRead(id.home());
     return queries.lookUpDecision(id);
+  }
+
+  @Override
+  public CompletableFuture<DecisionEffects> lookUpEffects(DecisionId id) {
+    return lookUpDecision(id).thenCompose(queries::readEffects);
   }
 
   @Override

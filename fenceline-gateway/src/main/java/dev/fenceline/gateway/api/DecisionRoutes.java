@@ -283,15 +283,25 @@ public final class DecisionRoutes {
   }
 
   private CompletableFuture<Response> readOutcome(Request request) {
-    DecisionId id = parseQueryId(request);
+    JsonFields query = request.parseQuery();
+    DecisionId id = parseDecisionId(client, query, "include");
+    if (!query.hasField("include")) {
+      return client
+          .lookUpDecision(id)
+          .thenApply(lookup -> Response.ofJson(200, ResultJson.formatLookup(id, lookup)));
+    }
+    String included = query.getText("include");
+    if (!included.equals("effects")) {
+      throw new IllegalArgumentException("include=" + Names.quote(included) + "; expected effects");
+    }
     return client
-        .lookUpDecision(id)
-        .thenApply(lookup -> Response.ofJson(200, ResultJson.formatLookup(id, lookup)));
+        .lookUpEffects(id)
+        .thenApply(effects -> Response.ofJson(200, ResultJson.formatDecisionEffects(id, effects)));
   }
 
   private CompletableFuture<Response> explainDecision(Request request) {
     return client
-        .explainDecision(parseQueryId(request))
+        .explainDecision(parseDecisionId(client, request.parseQuery()))
         .thenApply(
             explanation ->
                 Response.ofJson(
@@ -357,9 +367,5 @@ public final class DecisionRoutes {
                     200,
                     ResultJson.formatSpeculations(launch.getId(), speculations)
                         .put(LAUNCH_ID_FIELD, launchId)));
-  }
-
-  private DecisionId parseQueryId(Request request) {
-    return parseDecisionId(client, request.parseQuery());
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DateRange;
+import dev.fenceline.client.DecisionEffects;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.Explanation;
@@ -35,6 +36,12 @@ public final class ResultJson {
         .map(ResultJson::formatOutcome)
         .orElseGet(
             () -> addCoveredDates(startOutcome(decision, "UNDECIDED"), lookup.coveredDates()));
+  }
+
+  public static ObjectNode formatDecisionEffects(DecisionId decision, DecisionEffects effects) {
+    return formatLookup(decision, effects.lookup())
+        .put("is_compensated", effects.isCompensated())
+        .set("effects", EffectJson.formatEffects(effects.effects()));
   }
 
   public static ObjectNode formatOutcome(Outcome outcome) {
@@ -103,15 +110,7 @@ public final class ResultJson {
         startResource(state.resource())
             .put("version", state.version())
             .put("balance", state.balance());
-    json.set(
-        "leases",
-        formatList(
-            state.leases(),
-            lease ->
-                createObject()
-                    .put("start", lease.start())
-                    .put("end", lease.end())
-                    .put("holder", lease.holder())));
+    json.set("leases", formatList(state.leases(), ResultJson::formatLease));
     return json.put("has_more_leases", state.hasMoreLeases());
   }
 
@@ -201,11 +200,23 @@ public final class ResultJson {
   }
 
   private static ObjectNode formatFailure(Infeasibility failure) {
-    return startWarning(failure.findWarning())
-        .put("branch_id", failure.branchId().toString())
-        .put("effect_index", failure.effectIndex())
-        .put("resource", failure.effect().resource())
-        .put("reason", failure.reason().name());
+    ObjectNode json =
+        startWarning(failure.findWarning())
+            .put("branch_id", failure.branchId().toString())
+            .put("effect_index", failure.effectIndex())
+            .put("resource", failure.effect().resource())
+            .put("reason", failure.reason().name());
+    failure
+        .conflictingLease()
+        .ifPresent(lease -> json.set("conflicting_lease", formatLease(lease)));
+    return json;
+  }
+
+  private static ObjectNode formatLease(ResourceState.Lease lease) {
+    return createObject()
+        .put("start", lease.start())
+        .put("end", lease.end())
+        .put("holder", lease.holder());
   }
 
   private static ObjectNode formatDecisionId(DecisionId decision) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.client.internal.group.GroupView;
 import dev.fenceline.client.internal.group.Submission;
@@ -13,6 +14,7 @@ import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.PartReference;
 import java.util.Arrays;
 import java.util.Collections;
@@ -159,8 +161,18 @@ final class EncodedBranch {
     int remaining = failure.getEffectIndex();
     for (int index = 0; index < partIndexes.length && remaining >= 0; index++) {
       if (parts.get(partIndexes[index]).group == group && remaining-- == 0) {
+        LeaseRecord lease = failure.getConflictingLease();
         return Optional.of(
-            new Infeasibility(id, index, getEffects().get(index), failure.getReason()));
+            new Infeasibility(
+                id,
+                index,
+                getEffects().get(index),
+                failure.getReason(),
+                failure.hasConflictingLease()
+                    ? Optional.of(
+                        new ResourceState.Lease(
+                            lease.getStart(), lease.getEnd(), lease.getHolder()))
+                    : Optional.empty()));
       }
     }
     return Optional.empty();

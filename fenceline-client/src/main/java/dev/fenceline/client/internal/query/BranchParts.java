@@ -2,6 +2,8 @@ package dev.fenceline.client.internal.query;
 
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.Candidate;
@@ -82,6 +84,15 @@ public final class BranchParts {
     if (!listMissingGroups().isEmpty() || hasUnknownPart) {
       throw createLossFailure();
     }
+  }
+
+  /** Returns the branch's effects in group order, and throws unless all are applied. */
+  List<Effect> listEffects() {
+    checkApplied();
+    return appliedParts.values().stream()
+        .flatMap(
+            answer -> PartCodec.decodePart(answer.getApplied(0).getPart().toByteArray()).stream())
+        .toList();
   }
 
   /**

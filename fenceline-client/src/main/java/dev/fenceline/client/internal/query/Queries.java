@@ -2,6 +2,7 @@ package dev.fenceline.client.internal.query;
 
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.DecisionEffects;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.FencelineException;
@@ -17,6 +18,7 @@ import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -166,6 +168,25 @@ public final class Queries {
                     : CompletableFuture.completedFuture(
                         new DecisionLookup(
                             Optional.empty(), Outcomes.findCoveredDates(id, answer))));
+  }
+
+  public CompletableFuture<DecisionEffects> readEffects(DecisionLookup lookup) {
+    if (!(lookup.outcome().orElse(null) instanceof Outcome.Committed committed)) {
+      return CompletableFuture.completedFuture(new DecisionEffects(lookup, List.of(), false));
+    }
+    DecisionId id = committed.decision();
+    CompletableFuture<OutcomeAnswer> compensation =
+        id.isCompensation()
+            ? CompletableFuture.completedFuture(OutcomeAnswer.getDefaultInstance())
+            : readOutcomeAnswer(DecisionId.fromKey(Restores.getCompensation(id.toKey())));
+    return readParts(id, Outcomes.parseOutcome(committed))
+        .thenCombine(
+            compensation,
+            (parts, answer) ->
+                new DecisionEffects(
+                    lookup,
+                    parts.listEffects(),
+                    answer.getOutcome().getKind() == OutcomeKind.COMMITTED));
   }
 
   /** Completes once {@code group} has applied its part of a committed decision. */

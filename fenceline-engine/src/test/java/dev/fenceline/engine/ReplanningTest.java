@@ -1,0 +1,87 @@
+package dev.fenceline.engine;
+
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static dev.fenceline.engine.TestCluster.releaseLease;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.CandidateVote;
+import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The berth is in group 1, and every home in group 0. */
+class ReplanningTest {
+  private static final String BERTH = "T01/z1/berth";
+
+  private final TestCluster cluster = new TestCluster(Map.of(), 1);
+  private final TestGroup participant = cluster.getGroup(1);
+
+  @Test
+  void namesAnOverlappingLeaseThatNeitherTheBranchNorAReservationReleases() {
+    commitEffects(
+        acquireLease(BERTH, 0, 10), acquireLease(BERTH, 10, 20), acquireLease(BERTH, 20, 30));
+    assertThat(castVote(releaseLease(BERTH, 10)).getStatus()).isEqualTo(CandidateStatus.RESERVED);
+
+    assertConflict(20, 30, releaseLease(BERTH, 0), acquireLease(BERTH, 5, 25));
+  }
+
+  @Test
+  void namesALeaseOfTheSameBranch() {
+    assertConflict(0, 10, acquireLease(BERTH, 0, 10), acquireLease(BERTH, 5, 25));
+    assertConflict(0, 10, acquireLease(BERTH, 0, 10), new Effect.ReleaseLease(BERTH, 0, "other"));
+  }
+
+  @Test
+  void namesOnlyALeaseWithTheStartOfAFailedRelease() {
+    commitEffects(acquireLease(BERTH, 0, 10));
+
+    assertConflict(0, 10, new Effect.ReleaseLease(BERTH, 0, "other"));
+    assertThat(findFailure(releaseLease(BERTH, 5)).hasConflictingLease()).isFalse();
+    assertThat(findFailure(releaseLease(BERTH, 0), releaseLease(BERTH, 0)).hasConflictingLease())
+        .isFalse();
+  }
+
+  @Test
+  void namesNoLeaseUnderVersion3() {
+    participant.rules = RulesVersion.V3;
+    commitEffects(acquireLease(BERTH, 0, 10));
+
+    assertThat(findFailure(acquireLease(BERTH, 5, 25)).hasConflictingLease()).isFalse();
+  }
+
+  private void assertConflict(long expectedStart, long expectedEnd, Effect... effects) {
+    assertThat(findFailure(effects).getConflictingLease())
+        .returns(expectedStart, lease -> lease.getStart())
+        .returns(expectedEnd, lease -> lease.getEnd());
+  }
+
+  private EffectFailure findFailure(Effect... effects) {
+    CandidateVote vote = castVote(effects);
+    assertThat(vote.getStatus()).isEqualTo(CandidateStatus.INFEASIBLE);
+    return vote.getFailure();
+  }
+
+  private CandidateVote castVote(Effect... effects) {
+    return cluster
+        .reserveAttempt(1, cluster.createAttempt(effects))
+        .result()
+        .getVote()
+        .getCandidates(0);
+  }
+
+  private void commitEffects(Effect... effects) {
+    Attempt attempt = cluster.createAttempt(effects);
+    commitReserved(attempt, cluster.reserveAttempt(1, attempt));
+  }
+
+  private void commitReserved(Attempt attempt, TestGroup.Reply vote) {
+    TestGroup.Reply verdict = cluster.commitAttempt(attempt, vote);
+    assertThat(verdict.getOutcome().getKind()).isEqualTo(OutcomeKind.COMMITTED);
+    cluster.finalizeVerdict(1, verdict);
+  }
+}
