@@ -25,3 +25,7 @@ It checked for missing parts while the block that applied one had no commit proo
 **The first failures.** 3 of the first 2,000 restore seeds failed. Seeds 6044 and 30604 found [a lost commit](bug-restore-recorded-votes.md). Seed 19064 was the oracle's error.
 It took the group's whole chain at the time of the backup, although the replica that was copied lagged by a block. The first new block cut that chain, but a second group that
 restarted at the same instant had it checked before. The oracle now cuts it at the kept sequence, so it drops only blocks that the restore has dropped, and every check remains.
+
+Seed 52064, the one failure in about 1,270 later restore seeds, was the oracle's error too. A plan reinstated a block from the record. The external service was then lost, and the group restarted from the same old backup
+without that certificate. No source had the outcome, yet the oracle expected a third plan to import the late certificate, because it counted a reinstated block as surviving forever.
+Such a block now counts as dropped if the backup and the record both end before the history that reinstated it. An outcome that any source of that plan has is still required.

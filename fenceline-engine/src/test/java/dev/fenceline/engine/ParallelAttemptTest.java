@@ -163,7 +163,8 @@ final class ParallelAttemptTest {
 
     assertThat(commits.length * commits[0].getSerializedSize()).isLessThan(quotaBytes);
     assertThat(replies.getFirst().getVote().hasDeclined()).isFalse();
-    assertThat(replies.get(commits.length - 1).getReleaseReason()).isEqualTo(ReleaseReason.QUOTA_EXCEEDED);
+    assertThat(replies.get(commits.length - 1).getReleaseReason())
+        .isEqualTo(ReleaseReason.QUOTA_EXCEEDED);
   }
 
   @Test

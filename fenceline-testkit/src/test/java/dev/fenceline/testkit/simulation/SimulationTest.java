@@ -36,6 +36,12 @@ final class SimulationTest {
     assertThat(Simulation.runSeed(seed, null).violation()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {6_044, 19_064, 30_604, 52_064})
+  void keepsEveryKnownOutcomeThroughRestores(long seed) {
+    assertThat(Simulation.runSeed(seed, null).violation()).isNull();
+  }
+
   /** The only peer with the proof that the restarted replica has seen loses its disk. */
   @Test
   void commitsWhileARestartedReplicaCatchesUpBesideTwoWipedOnes() {

@@ -47,7 +47,9 @@ public final class RestoreOracle {
   private final List<List<BlockResults>> chains = new ArrayList<>();
   private final Map<ByteString, List<Effect>> effectsByBranchId = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
-  private final Set<ByteString> reinstatedReceipts = new HashSet<>();
+
+  /** By receipt, the restart epoch of the first plan that has reinstated the block. */
+  private final Map<ByteString, Long> reinstatementEpochs = new HashMap<>();
 
   /** By group, the restart epoch of each restore that no plan covers yet. */
   private final Map<Integer, Long> unplannedEpochs = new TreeMap<>();
@@ -139,16 +141,33 @@ public final class RestoreOracle {
             pinnedOutcomes.put(decision, outcome);
           }
         });
-    records.stream()
-        .flatMap(List::stream)
-        .forEach(block -> reinstatedReceipts.add(block.getReceipt()));
     unplannedEpochs.forEach(
-        (group, restartEpoch) -> {
-          Set<ByteString> surviving = new HashSet<>(reinstatedReceipts);
-          chains.get(group).forEach(block -> surviving.add(block.getReceipt()));
-          cuts.add(new Cut(group, restartEpoch, surviving));
-        });
+        (group, restartEpoch) -> addCut(group, restartEpoch, readRecord.apply(group)));
     unplannedEpochs.clear();
+  }
+
+  /**
+   * A block that an earlier plan has reinstated survives, unless both the backup and {@code record}
+   * end before the history of that plan.
+   */
+  private void addCut(int group, long restartEpoch, List<BlockResults> record) {
+    Set<ByteString> surviving = new HashSet<>();
+    Stream.concat(chains.get(group).stream(), record.stream())
+        .forEach(block -> surviving.add(block.getReceipt()));
+    long lastKeptEpoch =
+        surviving.stream()
+            .mapToLong(receipt -> Restores.getRestartEpoch(parseReceipt(receipt)))
+            .filter(epoch -> epoch < restartEpoch)
+            .max()
+            .orElse(0);
+    reinstatementEpochs.forEach(
+        (receipt, epoch) -> {
+          if (epoch <= lastKeptEpoch) {
+            surviving.add(receipt);
+          }
+        });
+    record.forEach(block -> reinstatementEpochs.putIfAbsent(block.getReceipt(), restartEpoch));
+    cuts.add(new Cut(group, restartEpoch, surviving));
   }
 
   public int getPinnedOutcomeCount() {
