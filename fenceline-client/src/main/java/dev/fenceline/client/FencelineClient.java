@@ -112,6 +112,15 @@ public interface FencelineClient extends AutoCloseable {
   CompletableFuture<FreeWindowPage> findFreeWindows(
       String resource, TimeWindow window, Duration minimumLength, int limit);
 
+  /**
+   * Opens a snapshot that includes every commit on {@code selection} that was certified before the
+   * call. Like a read, it waits for the reservations on those resources.
+   */
+  CompletableFuture<ReadSnapshot> openReadSnapshot(ResourceSelection selection);
+
+  /** Returns the snapshot of {@code selection} that gave {@code pageToken}, to any client. */
+  ReadSnapshot resumeReadSnapshot(ResourceSelection selection, String pageToken);
+
   /** Reads up to {@code limit} committed branches. The first version of a resource is 1. */
   CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit);
 

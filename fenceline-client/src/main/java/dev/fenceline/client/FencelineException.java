@@ -16,6 +16,8 @@ public final class FencelineException extends RuntimeException {
     DATE_OUT_OF_RETENTION(false),
     /** The decision has committed, but a restore has lost its effects in a group. */
     EFFECTS_LOST(false),
+    /** The replicas cannot rewind to a snapshot any more. A new one will work. */
+    SNAPSHOT_EXPIRED(false),
     /** The client holds evidence that more than 2 members of a group are faulty. */
     GROUP_DISTRUSTED(false),
     /** The client or the decision is closed. */

@@ -235,6 +235,10 @@ final class Authorizer {
     }
   }
 
+  boolean hasGrantInGroup(Principal principal) {
+    return config.hasGrantInGroup(principal, group);
+  }
+
   private BitSet collectGrantedGroups(Principal coordinator) {
     BitSet groups = new BitSet();
     for (int index = 0; index < config.groupCount(); index++) {

@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.wire.ScanAnswer;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StateMachine.Barrier;
 import dev.fenceline.engine.StateMachine.LaunchBarrier;
@@ -164,6 +165,16 @@ public final class Engine implements StateMachine {
   @Override
   public Answer answerQuery(Principal reader, Query query) {
     return queries.answerQuery(reader, query);
+  }
+
+  @Override
+  public Barrier createScanBarrier(Principal reader, ResourceScan scan) throws RefusalException {
+    return scan.createBarrier(state, reader);
+  }
+
+  @Override
+  public @Nullable ScanAnswer runScanStep(ResourceScan scan) throws RefusalException {
+    return scan.runStep(state, missingResults);
   }
 
   @Override

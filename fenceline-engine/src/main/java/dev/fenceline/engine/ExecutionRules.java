@@ -187,6 +187,11 @@ public final class ExecutionRules {
 
   // Queries
 
+  /** A coordinator may also read the group's time, and the answer is a timestamp proof. */
+  boolean answersScans() {
+    return version.isAtLeast(V4);
+  }
+
   boolean answersListAndTimeQueries() {
     return version.isAtLeast(V2);
   }

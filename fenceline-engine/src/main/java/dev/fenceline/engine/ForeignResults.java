@@ -106,7 +106,9 @@ final class ForeignResults {
               .verifyCertificate(
                   state.authorizer, ReasonCode.FIELD_TIMESTAMP_PROOF, proof.getVerdict())
               .result();
-      state.clock.observeTimestamp(IssuedTimestamps.getIssuedTimestamp(result));
+      if (!result.hasRead() || state.rules.answersScans()) {
+        state.clock.observeTimestamp(IssuedTimestamps.getIssuedTimestamp(result));
+      }
       state.clock.observeTimestamp(result.getVerdict().getRelease().getTimestamp());
     } catch (RefusalException _) {
       state.authorizer.setTimestampProofUnknown(

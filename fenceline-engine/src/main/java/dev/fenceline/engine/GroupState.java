@@ -36,6 +36,9 @@ final class GroupState {
   final ClusterConfig config;
   final int group;
 
+  /** Identifies this instance without keeping it in the heap. */
+  final Object instanceToken = new Object();
+
   final ExecutionRules rules;
   final RestoreState restores;
   final StoredPlans recoveryPlans;

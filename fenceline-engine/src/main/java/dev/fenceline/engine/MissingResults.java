@@ -36,6 +36,11 @@ final class MissingResults {
         : query.hasAppliedEffects() && lacksAppliedEffects(query.getAppliedEffects(), boundary);
   }
 
+  boolean lacksBlocksAfter(long sequence) {
+    long boundary = StoredHistory.readBoundary(reader);
+    return boundary != StoredHistory.COMPLETE && sequence + 1 < boundary;
+  }
+
   boolean isDecisionMigrationStored() {
     return GroupState.loadEngineRow(reader).getDecisionMigration().getIsComplete();
   }

@@ -82,7 +82,11 @@ final class Queries {
           throw createKindRefusal();
         }
         Authorizer.checkRole(
-            reader.equals(Principal.OPERATOR) || state.authorizer.isConsumer(reader),
+            reader.equals(Principal.OPERATOR)
+                || state.authorizer.isConsumer(reader)
+                || (query.hasGroupTime()
+                    && state.rules.answersScans()
+                    && state.authorizer.hasGrantInGroup(reader)),
             reader,
             ReasonCode.ACTION_COPY_STATE);
         yield StateMachine.Barrier.CLEARED;
@@ -211,8 +215,8 @@ final class Queries {
     }
   }
 
-  private ResourceAnswer readResource(ResourceQuery query) throws RefusalException {
-    Resource resource = state.resources.getResource(query.getResource());
+  /** Returns the size of the backlog that a read of {@code resource} must undo, or refuses it. */
+  static long checkBacklog(Resource resource) throws RefusalException {
     long backlogByteCount = VisibleState.countBacklogBytes(resource);
     if (backlogByteCount > Quotas.TOTAL_BYTES) {
       throw new RefusalException(
@@ -221,6 +225,12 @@ final class Queries {
           resource.getName(),
           backlogByteCount);
     }
+    return backlogByteCount;
+  }
+
+  private ResourceAnswer readResource(ResourceQuery query) throws RefusalException {
+    Resource resource = state.resources.getResource(query.getResource());
+    long backlogByteCount = checkBacklog(resource);
     long queuedCount =
         (resource.contention == null ? 0 : resource.contention.queue.getEffectCount())
             + backlogByteCount / Quotas.LIMIT_BYTES_PER_EFFECT;

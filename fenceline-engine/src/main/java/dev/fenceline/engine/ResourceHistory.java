@@ -68,6 +68,10 @@ final class ResourceHistory {
   long findFirstVersion(long prunedSequence) {
     long low = firstChunkIndex * CHUNK_SIZE + 1;
     long high = prunedSequence == 0 ? low : chunkCount * CHUNK_SIZE + tailLength + 1;
+    if (tailLength > 0 && Outbox.getSequence(tail[0]) <= prunedSequence) {
+      // A recent sequence needs no chunk.
+      low = Outbox.getSequence(tail[tailLength - 1]) <= prunedSequence ? high : high - tailLength;
+    }
     while (low < high) {
       long middle = (low + high) >>> 1;
       if (Outbox.getSequence(listLocations(middle, 1).getLong(0)) <= prunedSequence) {

@@ -42,6 +42,7 @@ final class ResourceTable {
 
   private static final int VERSION_BYTES = 8;
 
+  final ResourceListing listing;
   private final ExecutionRules rules;
   private final Authorizer authorizer;
   private final BlockBudget budget;
@@ -67,6 +68,7 @@ final class ResourceTable {
       WriteBuffer historyRows,
       RowCache cache,
       OccupancyCache occupancy) {
+    this.listing = new ResourceListing(reader);
     this.rules = rules;
     this.authorizer = authorizer;
     this.budget = budget;
@@ -183,6 +185,7 @@ final class ResourceTable {
     Resource resource = resources.get(name);
     if (resource == null) {
       resource = loadResource(name);
+      cache.addEntry(resource, RESOURCE_BYTES);
       resources.put(name, resource);
       if (resources.size() * SLOTS_PER_RESOURCE > slots.length) {
         slots = new Resource[slots.length * 2];
@@ -191,6 +194,12 @@ final class ResourceTable {
       resource.markReferenced();
     }
     return resource;
+  }
+
+  /** Like {@link #getResource}, but it leaves the cache unchanged. The result is only for reading. */
+  Resource peekResource(String name) {
+    Resource resource = resources.get(name);
+    return resource == null ? loadResource(name) : resource;
   }
 
   /** Runs an admitted part on the committed state. */
@@ -242,11 +251,18 @@ final class ResourceTable {
   long incrementVersion(Resource resource) {
     markDirty(resource);
     cache.getOpenGeneration().retainBytes(VERSION_BYTES);
+    if (resource.version == 0) {
+      listing.addName(resource.name);
+    }
     return ++resource.version;
   }
 
   List<String> listNames(String afterName) {
-    return ResourceListing.listNames(resources, reader, afterName);
+    return listing
+        .listNames(new byte[0], afterName.getBytes(StandardCharsets.UTF_8), Limits.MAX_PAGE_SIZE)
+        .stream()
+        .map(name -> new String(name, StandardCharsets.UTF_8))
+        .toList();
   }
 
   int getDirtyResourceCount() {
@@ -258,12 +274,14 @@ final class ResourceTable {
     dirtyResources.forEach(resource -> checkpoint.addChange(resource.captureRow()));
     checkpoint.addRetainedBytes((long) dirtyResources.size() * RESOURCE_BYTES);
     dirtyResources.clear();
+    listing.onFlushed(checkpoint.getSequence());
     cache.flushChanges(checkpoint);
     historyRows.captureChanges(checkpoint);
   }
 
   void onCheckpointStored(long sequence) {
     cache.onCheckpointStored(sequence);
+    listing.onCheckpointStored(sequence);
     historyRows.onCheckpointStored(sequence);
   }
 
@@ -376,7 +394,6 @@ final class ResourceTable {
     resource.balance = row.getBalance();
     resource.calendar =
         row.getHasCalendar() ? new Calendar(nameBytes, reader, cache, occupancy) : null;
-    cache.addEntry(resource, RESOURCE_BYTES);
     return resource;
   }
 }

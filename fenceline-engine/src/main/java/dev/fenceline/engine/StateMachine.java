@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.wire.ScanAnswer;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.Principal;
@@ -147,6 +148,15 @@ public interface StateMachine {
 
   /** Answers a query that {@link #createBarrier} accepted. */
   Answer answerQuery(Principal reader, Query query);
+
+  /** Validates and authorizes a scan, and returns the entries that it must wait for. */
+  Barrier createScanBarrier(Principal reader, ResourceScan scan) throws RefusalException;
+
+  /**
+   * Does a small part of a scan, and returns its answer after the last. Requires that the block
+   * which cleared its barrier has committed.
+   */
+  @Nullable ScanAnswer runScanStep(ResourceScan scan) throws RefusalException;
 
   /** Returns the group's monotonic clock as a block with this wall clock time would set it. */
   long getGroupClockMs(long wallClockMs);

@@ -55,7 +55,7 @@ final class VisibleState {
   }
 
   /** Lists the queued effects in the order of their application, if any of them changes a lease. */
-  private static List<ResolvedEffect> listQueuedEffects(Resource resource, CommitBacklog commits) {
+  static List<ResolvedEffect> listQueuedEffects(Resource resource, CommitBacklog commits) {
     List<ResolvedEffect> effects = new ArrayList<>();
     Contention contention = resource.contention;
     if (contention != null && contention.queue.hasLeaseEffect()) {
@@ -92,7 +92,7 @@ final class VisibleState {
     return leases;
   }
 
-  private static boolean isSelected(ResourceQuery query, long start, long end) {
+  static boolean isSelected(ResourceQuery query, long start, long end) {
     return Math.max(start, query.getFrom()) < Math.min(end, query.getTo());
   }
 

@@ -1,5 +1,8 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.wire.ScanAnswer;
+import dev.fenceline.protocol.wire.ScanQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -224,6 +227,23 @@ final class TestGroup {
             .setTo(to)
             .setLeaseLimit(limit);
     return readAnswer(Query.newBuilder().setResource(query)).getResource();
+  }
+
+  /** Returns a page of a snapshot, whose barrier must be cleared. */
+  ScanAnswer readPage(ScanQuery query) throws RefusalException {
+    ScanAnswer answer = readPage(engine, query);
+    assertThat(readPage(shadow, query)).isEqualTo(answer);
+    return answer;
+  }
+
+  static ScanAnswer readPage(Engine source, ScanQuery query) throws RefusalException {
+    ResourceScan scan = new ResourceScan(query);
+    assertThat(isCleared(source.createScanBarrier(Principal.OPERATOR, scan))).isTrue();
+    ScanAnswer answer = null;
+    while (answer == null) {
+      answer = source.runScanStep(scan);
+    }
+    return answer;
   }
 
   HistoryAnswer readHistory(String resource, long fromVersion, int limit) {

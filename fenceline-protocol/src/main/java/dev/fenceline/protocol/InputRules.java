@@ -51,6 +51,13 @@ public final class InputRules {
     return AmbiguousNames.describePath("resource", resource);
   }
 
+  /** Describes why no new resource can have a name that starts with {@code prefix}. */
+  public static Optional<String> describePrefix(String prefix) {
+    return prefix.matches("(?s)([^/]+/){0,2}[^/]*")
+        ? AmbiguousNames.describePath("prefix", prefix.stripTrailing())
+        : Optional.of("prefix " + Names.quote(prefix) + " is no start of terminal/zone/name");
+  }
+
   /** Describes why a resource that is not stored cannot be created with this name. */
   public static Optional<String> describeMissingResource(String resource) {
     return describeResource(resource)

@@ -10,6 +10,11 @@ public final class Limits {
   public static final int MAX_NAME_BYTES = 128;
   public static final int MAX_TEXT_BYTES = 1024;
   public static final int MAX_PAGE_SIZE = 1000;
+
+  /** A replica's page of a snapshot ends with the resource that reaches one of these counts. */
+  public static final int MAX_SCAN_RESOURCES = 512;
+
+  public static final int MAX_SCAN_LEASES = 4096;
   public static final int MAX_LAUNCHES_PER_BATCH = 4096;
   public static final int MAX_REQUESTS_PER_BATCH = 256;
   public static final int MAX_BATCH_BYTES = 512 << 10;

@@ -1,5 +1,7 @@
 package dev.fenceline.protocol;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -13,6 +15,13 @@ public final class Names {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long LOW_BITS = 0x0101010101010101L;
+
+  /** The order of resource names in UTF-8 that the store and every listing have. */
+  public static final Comparator<byte[]> SCAN_ORDER =
+      (first, second) ->
+          first.length == second.length
+              ? Arrays.compareUnsigned(first, second)
+              : first.length - second.length;
 
   private Names() {}
 

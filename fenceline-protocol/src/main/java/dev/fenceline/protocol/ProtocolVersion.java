@@ -44,6 +44,10 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  public boolean answersScans() {
+    return isAtLeast(V4);
+  }
+
   public boolean holdsUndeliveredBlocks() {
     return isAtLeast(V4);
   }

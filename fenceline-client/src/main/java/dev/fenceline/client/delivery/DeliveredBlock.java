@@ -9,6 +9,9 @@ public interface DeliveredBlock {
   /** Returns the position to save with this block's effects. */
   Position getPosition();
 
+  /** Returns the restart epoch of the last restore before this block, or 0. */
+  long getRestartEpoch();
+
   /** Decodes the branches that have at least one effect in this block, in order. */
   List<DeliveredBranch> listBranches();
 

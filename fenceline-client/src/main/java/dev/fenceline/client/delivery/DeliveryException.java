@@ -25,6 +25,8 @@ public final class DeliveryException extends RuntimeException {
     RESTORE_PENDING,
     /** A restore has discarded blocks before the position, and has not reinstated all of them. */
     COMMITS_LOST,
+    /** A group was restored after the snapshot of a watch, which may list lost commits. */
+    SNAPSHOT_EXPIRED,
     /** There is evidence that more than 2 members of the group are faulty. */
     GROUP_DISTRUSTED,
     /** No quorum reported the head in time, or the call's subscription or consumer has ended. */

@@ -53,6 +53,15 @@ public interface EffectConsumer extends AutoCloseable {
   Subscription subscribeForReplay(Position position, Position replayEnd, DeliveryHandler handler);
 
   /**
+   * Delivers each effect that the cursor's groups commit after its snapshot, once, also outside the
+   * snapshot's selection. It takes the subscription of each of those groups.
+   *
+   * @throws IllegalArgumentException if a group is not in the cluster file
+   * @throws IllegalStateException if a group has a subscription, or the consumer is closed
+   */
+  Watch watchEffects(SnapshotCursor cursor, Watch.Handler handler);
+
+  /**
    * Declares that everything up to {@code position} is durably saved, which allows the group to
    * prune it. The group's subscription sends it within 5 s, or when it is cancelled. Without a
    * subscription the call has no effect, which only delays pruning.

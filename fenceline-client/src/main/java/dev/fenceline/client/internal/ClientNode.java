@@ -1,5 +1,8 @@
 package dev.fenceline.client.internal;
 
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.internal.query.SnapshotOpener;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientEndpoint;
@@ -58,6 +61,7 @@ public final class ClientNode implements ClientEndpoint {
   private final BranchEncoder encoder;
   private final Operations operations;
   private final Queries queries;
+  private final SnapshotOpener snapshots;
   private final Runnable onClose;
 
   public ClientNode(
@@ -84,6 +88,7 @@ public final class ClientNode implements ClientEndpoint {
             this::readOutcomeAnswer);
     this.operations = new Operations(environment, dispatcher, sessions);
     this.queries = new Queries(coordinator, encoder, operations);
+    this.snapshots = new SnapshotOpener(environment, dispatcher, sessions, encoder);
     this.onClose = onClose;
   }
 
@@ -167,6 +172,16 @@ public final class ClientNode implements ClientEndpoint {
       String resource, TimeWindow window, Duration minimumLength, int limit) {
     admitRead(resource);
     return queries.findFreeWindows(resource, window, minimumLength, limit);
+  }
+
+  @Override
+  public CompletableFuture<ReadSnapshot> openReadSnapshot(ResourceSelection selection) {
+    return snapshots.openSnapshot(selection);
+  }
+
+  @Override
+  public ReadSnapshot resumeReadSnapshot(ResourceSelection selection, String pageToken) {
+    return snapshots.resumeSnapshot(selection, pageToken);
   }
 
   @Override

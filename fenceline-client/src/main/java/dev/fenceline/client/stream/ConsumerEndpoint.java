@@ -1,5 +1,7 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.delivery.Watch;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.DeliveryHandler;
 import dev.fenceline.client.delivery.EffectConsumer;
@@ -141,6 +143,14 @@ public final class ConsumerEndpoint implements EffectConsumer {
   }
 
   @Override
+  public synchronized Watch watchEffects(SnapshotCursor cursor, Watch.Handler handler) {
+    cursor.positions().forEach(position -> checkSubscribable(position.getGroup()));
+    var watch = new SnapshotWatch(cursor, handler);
+    watch.subscribeToGroups(this);
+    return watch;
+  }
+
+  @Override
   public synchronized void acknowledge(Position position) {
     checkRegistered();
     GroupSubscription subscription = findSubscription(position.getGroup());
@@ -204,10 +214,7 @@ public final class ConsumerEndpoint implements EffectConsumer {
   private synchronized Subscription startSubscription(
       Position position, DeliveryHandler handler, StreamMode mode) {
     int group = position.getGroup();
-    checkUsable(group);
-    if (findSubscription(group) != null) {
-      throw new IllegalStateException("group=" + group + " already has a subscription");
-    }
+    checkSubscribable(group);
     var subscription =
         new GroupSubscription(
             environment, streams, mode, getHandlerExecutor.apply(group), position, handler);
@@ -233,6 +240,13 @@ public final class ConsumerEndpoint implements EffectConsumer {
     Principal principal = environment.keyring().getPrincipal();
     if (principal.role() != Principal.Role.CONSUMER) {
       throw new IllegalStateException(principal + " is not a consumer, so it cannot acknowledge");
+    }
+  }
+
+  private void checkSubscribable(int group) {
+    checkUsable(group);
+    if (findSubscription(group) != null) {
+      throw new IllegalStateException("group=" + group + " already has a subscription");
     }
   }
 

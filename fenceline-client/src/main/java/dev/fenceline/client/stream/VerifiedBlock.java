@@ -1,5 +1,6 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.protocol.restore.Restores;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
@@ -26,6 +27,11 @@ public record VerifiedBlock(
     return lostPosition != null
         ? lostPosition
         : Position.parseReceipt(block.receiptBytes().toByteArray());
+  }
+
+  @Override
+  public long getRestartEpoch() {
+    return Restores.getRestartEpoch(block.receipt());
   }
 
   @Override

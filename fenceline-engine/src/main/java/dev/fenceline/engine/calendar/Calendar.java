@@ -1,5 +1,7 @@
 package dev.fenceline.engine.calendar;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
@@ -17,6 +19,14 @@ import java.util.Arrays;
  */
 public final class Calendar extends PageDirectory {
   public static final int MAX_PAGE_CAPACITY = LeaseArrays.CAPACITY;
+
+  /** Receives leases, and returns false to stop. */
+  public interface LeaseVisitor {
+    boolean visitLease(long start, long end, String holder);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record PageContent(long highestEnd, byte[] content) {}
 
   private final byte[] resourceName;
   final StateReader reader;
@@ -75,6 +85,24 @@ public final class Calendar extends PageDirectory {
       }
     }
     return false;
+  }
+
+  /** Visits the leases that end after {@code time}, and changes neither the cursor nor the cache. */
+  public void visitLeases(long time, LeaseVisitor visitor) {
+    for (long after = time; after != Long.MAX_VALUE; ) {
+      PageContent page = peekPage(after + 1);
+      byte[] content = page.content();
+      int leaseCount = LeaseArrays.getLeaseCount(content);
+      for (int index = LeaseArrays.findLease(content, after); index < leaseCount; index++) {
+        if (!visitor.visitLease(
+            LeaseArrays.getStart(content, index),
+            LeaseArrays.getEnd(content, index),
+            LeaseArrays.getHolder(content, index))) {
+          return;
+        }
+      }
+      after = page.highestEnd();
+    }
   }
 
   public long getStart() {
@@ -195,7 +223,8 @@ public final class Calendar extends PageDirectory {
       contents[index] = pages[index].restoreContent(cache, reader);
     }
     if (!isCovering(index, end)) {
-      loadPage(index, end);
+      PageContent page = readStoredPage(end);
+      addPage(index, page.highestEnd(), page.content());
     }
     cache.addPageLoads(Math.ceilDiv(contents[index].length, LeaseArrays.FULL_PAGE_BYTES));
     return index;
@@ -208,21 +237,37 @@ public final class Calendar extends PageDirectory {
         && end >= LeaseArrays.getLowestEnd(contents[pageIndex]);
   }
 
-  private void loadPage(int index, long end) {
+  /** Returns the page that covers {@code end}, and caches nothing. */
+  private PageContent peekPage(long end) {
+    int index = searchPages(end);
+    if (index < pageCount) {
+      byte[] content =
+          LeasePage.isAbsent(contents[index])
+              ? pages[index].readSpilledContent(cache, reader)
+              : contents[index];
+      if (end >= LeaseArrays.getLowestEnd(content)) {
+        return new PageContent(highestEnds[index], content);
+      }
+    }
+    return readStoredPage(end);
+  }
+
+  private PageContent readStoredPage(long end) {
     byte[] lastKey = createPageKey(Long.MAX_VALUE);
-    int expectedPageCount = pageCount + 1;
+    List<PageContent> found = new ArrayList<>(1);
     reader.scan(
         createPageKey(end),
         Arrays.copyOf(lastKey, lastKey.length + 1),
         (key, row) -> {
-          addPage(index, KeySpace.getSignedNumber(key), LeaseArrays.decodeRow(row));
+          found.add(new PageContent(KeySpace.getSignedNumber(key), LeaseArrays.decodeRow(row)));
           return false;
         });
-    if (pageCount != expectedPageCount || LeaseArrays.getLowestEnd(contents[index]) > end) {
+    if (found.isEmpty() || LeaseArrays.getLowestEnd(found.getFirst().content()) > end) {
       throw new IllegalStateException(
           "resource %s has no lease page for end=%d"
               .formatted(Names.quote(new String(resourceName, StandardCharsets.UTF_8)), end));
     }
+    return found.getFirst();
   }
 
   private LeasePage addPage(int index, long highestEnd, byte[] content) {

@@ -56,13 +56,17 @@ final class LeasePage extends RowCache.Entry {
 
   /** Reads the content of a spilled page into the cache, and returns it. */
   byte[] restoreContent(RowCache cache, StateReader reader) {
+    content = readSpilledContent(cache, reader);
+    cache.resizeEntry(this, getByteCount());
+    return content;
+  }
+
+  byte[] readSpilledContent(RowCache cache, StateReader reader) {
     byte[] row =
         cache.isStored(this)
             ? reader.get(calendar.createPageKey(highestEnd))
             : Objects.requireNonNull(lastWrite).readSpilledRow();
-    content = LeaseArrays.decodeRow(Objects.requireNonNull(row, "lease page"));
-    cache.resizeEntry(this, getByteCount());
-    return content;
+    return LeaseArrays.decodeRow(Objects.requireNonNull(row, "lease page"));
   }
 
   @Override

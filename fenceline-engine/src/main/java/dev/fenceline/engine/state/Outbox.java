@@ -22,6 +22,7 @@ public final class Outbox {
   private long capturedSequence;
   private long lastReadSequence;
   private byte[] lastReadRow = {};
+  private long loadedByteCount;
 
   public Outbox(StateReader reader, long storedSequence) {
     this.reader = reader;
@@ -52,9 +53,15 @@ public final class Outbox {
     if (sequence != lastReadSequence) {
       lastReadRow = readRow(sequence);
       lastReadSequence = sequence;
+      loadedByteCount += lastReadRow.length;
     }
     return new LocatedResult(
         parseApplied(findResult(lastReadRow, getResultIndex(location))), lastReadRow.length);
+  }
+
+  /** Returns the bytes that {@link #readApplied} has read from the store. It affects no result. */
+  public long getLoadedByteCount() {
+    return loadedByteCount;
   }
 
   /** Adds the next block, or replaces the block under execution. */

@@ -162,7 +162,7 @@ public final class EffectRoutes {
     return switch (failure.getCode()) {
       case POSITION_PRUNED -> Problem.fromCode("DATE_OUT_OF_RETENTION", detail);
       case POSITION_BEYOND_HEAD, HISTORY_MISMATCH, COMMITS_LOST -> new Problem(409, code, detail);
-      case PERMISSION_DENIED, GROUP_DISTRUSTED, UNAVAILABLE, RESTORE_PENDING ->
+      case PERMISSION_DENIED, SNAPSHOT_EXPIRED, GROUP_DISTRUSTED, UNAVAILABLE, RESTORE_PENDING ->
           Problem.fromCode(code, detail);
       case HANDLER_FAILED, POSITION_ACKNOWLEDGED, INTERNAL -> Problem.fromFailure(failure);
     };

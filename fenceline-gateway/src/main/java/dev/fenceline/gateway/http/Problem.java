@@ -58,7 +58,7 @@ public final class Problem extends RuntimeException {
           case "INVALID_ARGUMENT" -> 400;
           case "PERMISSION_DENIED" -> 403;
           case "CLOSED" -> 409;
-          case "DATE_OUT_OF_RETENTION", "EFFECTS_LOST" -> 410;
+          case "DATE_OUT_OF_RETENTION", "EFFECTS_LOST", "SNAPSHOT_EXPIRED" -> 410;
           case "RESOURCE_EXHAUSTED" -> 429;
           case "GROUP_DISTRUSTED" -> 502;
           case "DISK_FULL" -> 507;

@@ -67,6 +67,11 @@ class EffectSubscriptionTest {
     }
 
     @Override
+    public long getRestartEpoch() {
+      return 0;
+    }
+
+    @Override
     public byte[] encodeBlock() {
       throw new UnsupportedOperationException();
     }

@@ -6,10 +6,12 @@ import dev.fenceline.protocol.wire.Result;
 public final class IssuedTimestamps {
   private IssuedTimestamps() {}
 
-  /** Returns the timestamp that the group's clock has issued for {@code result}, or 0. */
+  /** Returns the timestamp that the group's clock had reached at {@code result}, or 0. */
   public static long getIssuedTimestamp(Result result) {
-    return Math.max(
-        result.getVote().getProposedTimestamp(),
-        result.getVerdict().getOutcome().getCommitTimestamp());
+    return result.hasRead()
+        ? result.getRead().getAnswer().getGroupTime().getTimestamp()
+        : Math.max(
+            result.getVote().getProposedTimestamp(),
+            result.getVerdict().getOutcome().getCommitTimestamp());
   }
 }

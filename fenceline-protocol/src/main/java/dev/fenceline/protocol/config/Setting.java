@@ -24,6 +24,10 @@ public enum Setting {
   REQUEST_POOL_BYTES(24 << 20, 1 << 20, 1L << 40),
   LAUNCH_RATE_FLOOR(1_500, 1, 10_000_000),
   PAGE_LOAD_RATE(4_000, 100, 100_000_000),
+  /** The share of a replica's event loop that the pages of snapshots may take. */
+  SCAN_CPU_PERCENT(5, 1, 100),
+  /** The results that one page may read to undo the commits after its snapshot. */
+  SCAN_UNDO_BYTES(64 << 20, 1 << 10, 1L << 40),
   PROVISIONAL_TTL_MS(15_000, 100, 3_600_000),
   PROVISIONAL_QUOTA_BYTES(scaleMemory(64 << 20), 64 << 10, 1L << 40),
   PROVISIONAL_TOTAL_BYTES(scaleMemory(160 << 20), 64 << 10, 1L << 40),

@@ -1,5 +1,6 @@
 package dev.fenceline.server.replica;
 
+import dev.fenceline.protocol.wire.ScanSelection;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -83,10 +84,25 @@ final class FileWithdrawals {
       case OUTCOME -> checkName(reader, query.getOutcome().getHome());
       case APPLIED_EFFECTS -> checkName(reader, query.getAppliedEffects().getHome());
       default -> {
-        if (isGroupWithdrawn(reader)) {
+        // A snapshot of a coordinator's remaining terminals needs the group's time.
+        if (isGroupWithdrawn(reader)
+            && !(query.hasGroupTime() && membership.getConfig().hasGrantInGroup(reader, group))) {
           throw createRefusal(reader, "group=" + group);
         }
       }
+    }
+  }
+
+  void checkSelection(Principal reader, ScanSelection selection) throws RefusalException {
+    if (getTerminals(reader) == null) {
+      return;
+    }
+    if (reader.role() == Principal.Role.CONSUMER) {
+      throw createRefusal(reader, "group=" + group);
+    }
+    checkName(reader, selection.getPrefix());
+    for (String resource : selection.getResourcesList()) {
+      checkName(reader, resource);
     }
   }
 

@@ -29,6 +29,7 @@ record FrameDispatcher(
     DeliveryAudit deliveryAudit,
     GroupDiskSpace diskSpace,
     ReadService readService,
+    ScanService scanService,
     RelayService relayService,
     StreamService streamService,
     StatusService statusService,
@@ -81,6 +82,7 @@ record FrameDispatcher(
       case DISK_REPORT -> diskSpace.onReport(peer, frame.getDiskReport());
       case SUBMIT_REPLY -> resolver.onSubmitReply(connection, frame.getSubmitReply());
       case READ -> readService.onRead(connection, frame.getRead());
+      case SCAN -> scanService.onScan(connection, frame.getScan());
       case AGREEMENT_KEYS -> keyExchange.onKeys(peer, frame.getAgreementKeys());
       case RELAY_KEY -> relayService.onKey(connection, frame.getRelayKey());
       case RELAY_REQUEST -> relayService.onRequest(connection, frame.getRelayRequest());

@@ -1,5 +1,7 @@
 package dev.fenceline.server.replica;
 
+import dev.fenceline.engine.ResourceScan;
+import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -127,6 +129,16 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public Barrier createBarrier(Principal reader, Query query) throws RefusalException {
     return guardBarrier(getDelegate().createBarrier(reader, query));
+  }
+
+  @Override
+  public Barrier createScanBarrier(Principal reader, ResourceScan scan) throws RefusalException {
+    return guardBarrier(getDelegate().createScanBarrier(reader, scan));
+  }
+
+  @Override
+  public @Nullable ScanAnswer runScanStep(ResourceScan scan) throws RefusalException {
+    return getDelegate().runScanStep(scan);
   }
 
   @Override

@@ -33,14 +33,6 @@ final class ReadService {
 
   private static final long RESERVED_WAITING_BYTES = 1 << 20;
 
-  /** It is comparable, so that request ids with equal hash codes cannot slow down a lookup. */
-  private record ReadKey(Connection connection, long requestId) implements Comparable<ReadKey> {
-    @Override
-    public int compareTo(ReadKey other) {
-      return Long.compare(requestId, other.requestId);
-    }
-  }
-
   private final FileWithdrawals withdrawals;
   private final Consensus consensus;
   private final RestoreStatus restoreStatus;
@@ -100,23 +92,24 @@ final class ReadService {
       withdrawals.checkQuery(connection.getPeer(), request.getQuery());
       ReadBarrier.checkCapacity(waitingBytes, connection.getPeer());
     } catch (RefusalException exception) {
-      sendReply(connection, request, ReadReply.newBuilder().setRefusal(exception.getRefusal()));
+      read.sendRefusal(exception.getRefusal());
       return;
     }
     waitingReads.put(read.key, read);
     readBarrier.addWaiter(read, BYTES_PER_READ + request.getSerializedSize());
   }
 
-  private static void sendReply(
-      Connection connection, ReadRequest request, ReadReply.Builder reply) {
-    connection.send(
-        Frame.newBuilder().setReadReply(reply.setRequestId(request.getRequestId())).build());
+  static ReadReply.Builder createReply(Answer message, boolean isDigestOnly) {
+    ByteString answer = message.toByteString();
+    return ReadReply.newBuilder()
+        .setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, answer))
+        .setAnswer(isDigestOnly ? ByteString.EMPTY : answer);
   }
 
   private final class WaitingRead extends ReadBarrier.Waiter {
     private final ReadKey key;
     private final ReadRequest request;
-    private final ReadReply.Builder reply = ReadReply.newBuilder();
+    private ReadReply.Builder reply = ReadReply.newBuilder();
 
     /** Set if the request asks for its certificate. */
     private @Nullable DecisionOutcome outcome;
@@ -147,15 +140,13 @@ final class ReadService {
       if (request.getIncludeCertificate() && message.getOutcome().hasOutcome()) {
         outcome = message.getOutcome().getOutcome();
       }
-      ByteString answer = message.toByteString();
-      reply.setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, answer));
-      reply.setAnswer(request.getDigestOnly() ? ByteString.EMPTY : answer);
+      reply = createReply(message, request.getDigestOnly());
       readBarrier.chargeWaiter(this, reply.getAnswer().size());
     }
 
     @Override
     void sendRefusal(Refusal cause) {
-      sendReply(connection, request, ReadReply.newBuilder().setRefusal(cause));
+      key.sendReply(ReadReply.newBuilder().setRefusal(cause));
     }
 
     @Override
@@ -167,7 +158,7 @@ final class ReadService {
       if (certificate != null) {
         reply.setCertificate(certificate);
       }
-      sendReply(connection, request, reply);
+      key.sendReply(reply);
       // The followers' answers wait for the same block.
       consensus.expediteCommitProof();
     }

@@ -183,6 +183,7 @@ final class ReplicaServices {
                 new StoredOutcomes(chain, diskSpace),
                 restoreStatus,
                 configService.getWithdrawals()),
+            new ScanService(environment, consensus, chain, background, readBarrier, restoreStatus, configService.getWithdrawals()),
             relayService,
             streamService,
             statusService,

@@ -34,6 +34,9 @@ public abstract class OrderedCall<T> extends PendingCall<T> {
 
   protected abstract void onResult(Result result, Certificate certificate);
 
+  /** Runs on the client's thread, before each request is queued. */
+  protected void prepareSubmission() {}
+
   @Override
   protected int getAwaitedGroup() {
     return group;
@@ -41,6 +44,7 @@ public abstract class OrderedCall<T> extends PendingCall<T> {
 
   @Override
   protected final void onStart() {
+    prepareSubmission();
     sessions.getSession(group).submitter.submitRequest(submission, /* isUrgent= */ false);
   }
 

@@ -48,6 +48,7 @@ public final class RefusalTally {
           case EFFECTS_LOST -> FencelineException.Code.EFFECTS_LOST;
           case RESTORE_PENDING -> FencelineException.Code.RESTORE_PENDING;
           case UPGRADE_PENDING -> FencelineException.Code.UPGRADE_PENDING;
+          case SNAPSHOT_EXPIRED -> FencelineException.Code.SNAPSHOT_EXPIRED;
           default -> FencelineException.Code.UNAVAILABLE;
         };
     Reason reason = Reason.fromRefusal(refusal);

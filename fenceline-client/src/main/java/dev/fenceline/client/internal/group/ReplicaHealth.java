@@ -22,7 +22,9 @@ public final class ReplicaHealth {
     /** The leader relays launches and reads. */
     RELAY,
     /** A follower computes the hints that are assigned to it. */
-    HINTS
+    HINTS,
+    /** A follower answers the pages of snapshots that are assigned to it. */
+    SCANS
   }
 
   private final Ticker ticker;
@@ -102,7 +104,7 @@ public final class ReplicaHealth {
   }
 
   /**
-   * Suspects the replicas in {@code replicaMask}. Of the followers that compute hints it suspects
+   * Suspects the replicas in {@code replicaMask}. Of the followers with one duty it suspects
    * at most the number that can be faulty: if more are late, the group is overloaded.
    */
   public void suspectReplicas(Duty duty, int replicaMask) {
@@ -110,7 +112,8 @@ public final class ReplicaHealth {
     long[] endNanos = Objects.requireNonNull(suspicionEndNanos.get(duty));
     for (int mask = replicaMask; mask != 0; mask &= mask - 1) {
       long suspectCount = Arrays.stream(endNanos).filter(end -> end - nowNanos > 0).count();
-      if (duty != Duty.HINTS || suspectCount < Quorums.GROUP_SIZE - Quorums.QUORUM) {
+      boolean isFollowerDuty = duty == Duty.HINTS || duty == Duty.SCANS;
+      if (!isFollowerDuty || suspectCount < Quorums.GROUP_SIZE - Quorums.QUORUM) {
         endNanos[Integer.numberOfTrailingZeros(mask)] = nowNanos + Timing.SUSPICION_NANOS;
       }
     }

@@ -26,6 +26,15 @@ final class FreeWindowSearch {
     this.limit = limit;
   }
 
+  /** Requires every lease that overlaps {@code window}, and fewer than a page may read. */
+  static List<TimeWindow> listGaps(ResourceState state, TimeWindow window, long minimumSeconds) {
+    return new FreeWindowSearch(
+            rest -> CompletableFuture.completedFuture(state), minimumSeconds, Integer.MAX_VALUE)
+        .searchWindow(window)
+        .join()
+        .windows();
+  }
+
   CompletableFuture<FreeWindowPage> searchWindow(TimeWindow window) {
     return leaseReader.apply(window).thenCompose(state -> scanLeases(window, state));
   }

@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal.query;
 
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.DecisionEffects;
@@ -65,18 +66,7 @@ public final class Queries {
             result -> {
               ResourceAnswer answer = result.answer().getResource();
               refuseEmptyAnswer(InputRules.describeEmptyAnswer(query.build(), answer));
-              return new ResourceState(
-                  resource,
-                  answer.getVersion(),
-                  answer.getBalance(),
-                  answer.getLeasesList().stream()
-                      .map(
-                          lease ->
-                              new ResourceState.Lease(
-                                  lease.getStart(), lease.getEnd(), lease.getHolder()))
-                      .toList(),
-                  answer.getHasMoreLeases(),
-                  result.certificate());
+              return createState(resource, answer, result.certificate());
             });
   }
 
@@ -85,6 +75,14 @@ public final class Queries {
     checkRange("limit", limit, 1, FreeWindowPage.MAX_WINDOWS);
     Names.checkResource(resource);
     InputRules.throwIfPresent(InputRules.describeResource(resource));
+    long minimumSeconds = checkSearch(window, minimumLength);
+    return new FreeWindowSearch(
+            rest -> readResource(resource, rest, Limits.MAX_PAGE_SIZE), minimumSeconds, limit)
+        .searchWindow(window);
+  }
+
+  /** Checks the parameters of a search for free windows, and returns its minimum in seconds. */
+  static long checkSearch(TimeWindow window, Duration minimumLength) {
     InputRules.throwIfPresent(InputRules.describeTime("from", window.start()));
     if (window.end() < MIN_UNBOUNDED_TIME) {
       InputRules.throwIfPresent(InputRules.describeTime("to", window.end()));
@@ -96,9 +94,19 @@ public final class Queries {
     if (minimumLength.toNanosPart() > 0 && minimumSeconds < Long.MAX_VALUE) {
       minimumSeconds++;
     }
-    return new FreeWindowSearch(
-            rest -> readResource(resource, rest, Limits.MAX_PAGE_SIZE), minimumSeconds, limit)
-        .searchWindow(window);
+    return minimumSeconds;
+  }
+
+  static ResourceState createState(String resource, ResourceAnswer answer, Optional<Certificate> certificate) {
+    return new ResourceState(
+        resource,
+        answer.getVersion(),
+        answer.getBalance(),
+        answer.getLeasesList().stream()
+            .map(lease -> new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()))
+            .toList(),
+        answer.getHasMoreLeases(),
+        certificate);
   }
 
   public CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit) {
@@ -231,7 +239,7 @@ public final class Queries {
    * Fails a read that found nothing under input that cannot be written. Its empty answer would be
    * taken for the state of the name or time that the caller meant.
    */
-  private static void refuseEmptyAnswer(Optional<String> inputError) {
+  static void refuseEmptyAnswer(Optional<String> inputError) {
     if (inputError.isPresent()) {
       throw new FencelineException(FencelineException.Code.INVALID_ARGUMENT, inputError.get());
     }

@@ -1,5 +1,7 @@
 package dev.fenceline.client.internal.query;
 
+import java.util.function.Predicate;
+import dev.fenceline.protocol.wire.Result;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.ClusterOperations;
@@ -291,22 +293,29 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
     }
   }
 
+  static ByteString createNonce(Environment environment) {
+    byte[] nonce = new byte[16];
+    environment.random().nextBytes(nonce);
+    return ByteString.copyFrom(nonce);
+  }
+
+  static Predicate<Result> createMatcher(OrderedRead read) {
+    ByteString digest = Digests.computeDigest(Digests.Domain.ORDERED_READ, read.toByteString());
+    return result -> result.getRead().getRequestDigest().equals(digest);
+  }
+
   /** Five replicas have passed the read barrier, so any later point of the log is fresh enough. */
   private void orderRead() {
     if (orderedRead != null) {
       return;
     }
 
-    byte[] nonce = new byte[16];
-    environment.random().nextBytes(nonce);
-    OrderedRead read =
-        OrderedRead.newBuilder().setQuery(query).setNonce(ByteString.copyFrom(nonce)).build();
-    ByteString digest = Digests.computeDigest(Digests.Domain.ORDERED_READ, read.toByteString());
+    OrderedRead read = OrderedRead.newBuilder().setQuery(query).setNonce(createNonce(environment)).build();
     orderedRead =
         new Submission(
             Request.newBuilder().setRead(read),
             List.of(),
-            result -> result.getRead().getRequestDigest().equals(digest),
+            createMatcher(read),
             (result, certificate) ->
                 completeAnswer(result.getRead().getAnswer(), Optional.of(certificate)),
             (failure, isCertified) -> onOrderedReadRefused(failure));

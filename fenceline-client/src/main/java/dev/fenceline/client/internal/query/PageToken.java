@@ -1,0 +1,57 @@
+package dev.fenceline.client.internal.query;
+
+import java.util.Base64;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.wire.ScanPosition;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import java.nio.charset.StandardCharsets;import java.util.zip.CRC32C;
+
+/**
+ * Where a query of a snapshot continues. It holds all state of the query, so any client can use it.
+ * Replicas check the timestamp and the grants, so a forged token reveals nothing.
+ *
+ * @param checksum detects a damaged token, and one of another query
+ */
+record PageToken(SnapshotCursor cursor, int segmentIndex, ScanPosition start, long checksum) {
+  private static final int FIELD_COUNT = 4;
+
+  /** {@code queryBytes} describes the selection and the parameters. */
+  static PageToken createToken(
+      SnapshotCursor cursor, int segmentIndex, ScanPosition start, ByteString queryBytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update((cursor + " " + segmentIndex).getBytes(StandardCharsets.UTF_8));
+    checksum.update(start.toByteArray());
+    checksum.update(queryBytes.toByteArray());
+    return new PageToken(cursor, segmentIndex, start, checksum.getValue());
+  }
+
+  static PageToken parseText(String text) {
+    try {
+      String[] fields = text.split("\\.", -1);
+      if (fields.length != FIELD_COUNT) {
+        throw new IllegalArgumentException("field count=" + fields.length);
+      }
+      Base64.Decoder decoder = Base64.getUrlDecoder();
+      return new PageToken(
+          SnapshotCursor.parseText(new String(decoder.decode(fields[0]), StandardCharsets.UTF_8)),
+          Integer.parseInt(fields[1]),
+          ScanPosition.parseFrom(decoder.decode(fields[2])),
+          Long.parseLong(fields[3]));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException(
+          "page token " + Names.quote(text) + " is not the next_page_token of a page", exception);
+    }
+  }
+
+  String formatText() {
+    Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
+    return String.join(
+        ".",
+        encoder.encodeToString(cursor.toString().getBytes(StandardCharsets.UTF_8)),
+        Integer.toString(segmentIndex),
+        encoder.encodeToString(start.toByteArray()),
+        Long.toString(checksum));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.fenceline.client.internal.query;
+
+import java.util.ArrayList;
+import dev.fenceline.client.internal.decision.BranchEncoder;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.client.FencelineException;
+import java.util.Iterator;
+import dev.fenceline.protocol.Limits;
+import java.util.List;
+import java.util.Map;
+import dev.fenceline.protocol.Names;
+import java.util.Objects;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.protocol.wire.ScanSelection;
+import java.util.Set;
+import java.nio.charset.StandardCharsets;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/** The part of a selection that one {@link ScanQuery} can name. */
+record ScanSegment(int group, ScanSelection selection) {
+  /** Returns the segments of {@code selection}, which are the same in every client of a member. */
+  static List<ScanSegment> splitSelection(
+      ResourceSelection selection, ClusterConfig config, Principal reader, BranchEncoder encoder) {
+    return selection instanceof ResourceSelection.Resources named
+        ? splitResources(named.resources(), encoder)
+        : splitPrefix(((ResourceSelection.Prefix) selection).prefix(), config, reader, encoder);
+  }
+
+  private static List<ScanSegment> splitResources(List<String> resources, BranchEncoder encoder) {
+    Map<Integer, Set<byte[]>> namesByGroup = new TreeMap<>();
+    for (String resource : resources) {
+      namesByGroup
+          .computeIfAbsent(encoder.routeRead(resource), group -> new TreeSet<>(Names.SCAN_ORDER))
+          .add(resource.getBytes(StandardCharsets.UTF_8));
+    }
+    List<ScanSegment> segments = new ArrayList<>();
+    namesByGroup.forEach(
+        (group, names) -> {
+          for (Iterator<byte[]> rest = names.iterator(); rest.hasNext(); ) {
+            ScanSelection.Builder selection = ScanSelection.newBuilder();
+            while (rest.hasNext() && selection.getResourcesCount() < Limits.MAX_SCAN_RESOURCES) {
+              selection.addResources(new String(rest.next(), StandardCharsets.UTF_8));
+            }
+            segments.add(new ScanSegment(group, selection.build()));
+          }
+        });
+    return segments;
+  }
+
+  private static List<ScanSegment> splitPrefix(
+      String prefix, ClusterConfig config, Principal reader, BranchEncoder encoder) {
+    if (prefix.contains("/")) {
+      int zoneGroup = encoder.routeRead(prefix);
+      return prefix.indexOf('/') == prefix.lastIndexOf('/')
+          ? splitTerminal(prefix, config)
+          : List.of(createSegment(zoneGroup, prefix));
+    }
+    List<String> terminals =
+        config.terminals().keySet().stream().filter(name -> name.startsWith(prefix)).toList();
+    if (terminals.isEmpty()) {
+      throw new IllegalArgumentException("no terminal starts with prefix " + Names.quote(prefix));
+    }
+    List<ScanSegment> segments = new ArrayList<>();
+    for (String terminal : new TreeSet<>(terminals)) {
+      if (reader.role() != Principal.Role.COORDINATOR || config.isGranted(reader, terminal)) {
+        segments.addAll(splitTerminal(terminal + "/", config));
+      }
+    }
+    if (segments.isEmpty()) {
+      throw new FencelineException(
+          FencelineException.Code.PERMISSION_DENIED,
+          reader + " has no grant for a terminal with prefix " + Names.quote(prefix));
+    }
+    return segments;
+  }
+
+  private static List<ScanSegment> splitTerminal(String prefix, ClusterConfig config) {
+    ClusterConfig.Terminal terminal =
+        Objects.requireNonNull(config.terminals().get(Names.getTerminal(prefix)));
+    Set<Integer> groups = new TreeSet<>(terminal.groups());
+    groups.addAll(terminal.zoneOverrides().values());
+    return groups.stream().map(group -> createSegment(group, prefix)).toList();
+  }
+
+  private static ScanSegment createSegment(int group, String prefix) {
+    return new ScanSegment(group, ScanSelection.newBuilder().setPrefix(prefix).build());
+  }
+}

@@ -1,0 +1,140 @@
+package dev.fenceline.client.internal.query;
+
+import java.util.ArrayList;
+import dev.fenceline.client.internal.decision.BranchEncoder;
+import dev.fenceline.protocol.config.ClusterConfig;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import dev.fenceline.protocol.wire.CommitProof;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.group.GroupSessions;
+import java.util.List;
+import java.util.Map;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.protocol.wire.ScanAnswer;
+import dev.fenceline.protocol.wire.ScanQuery;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.protocol.wire.TimestampProof;
+import java.util.TreeMap;
+/** Chooses the timestamps of snapshots. models/snapshot_time.pml checks the steps. */
+public final class SnapshotOpener {
+  /** The most barriers that one group is asked for at a time. */
+  private static final int BARRIER_WINDOW = 8;
+
+  private final Environment environment;
+  private final Dispatcher dispatcher;
+  private final GroupSessions sessions;
+  private final BranchEncoder encoder;
+
+  public SnapshotOpener(
+      Environment environment,
+      Dispatcher dispatcher,
+      GroupSessions sessions,
+      BranchEncoder encoder) {
+    this.environment = environment;
+    this.dispatcher = dispatcher;
+    this.sessions = sessions;
+    this.encoder = encoder;
+  }
+
+  public CompletableFuture<ReadSnapshot> openSnapshot(ResourceSelection selection) {
+    List<ScanSegment> segments = splitSelection(selection);
+    Map<Integer, List<ScanSegment>> segmentsByGroup =
+        segments.stream()
+            .collect(Collectors.groupingBy(ScanSegment::group, TreeMap::new, Collectors.toList()));
+    segmentsByGroup.keySet().forEach(sessions::admitCall);
+    Map<Integer, CompletableFuture<TimestampProof>> times = new TreeMap<>();
+    // A commit that has returned is then settled, so the clock has passed its timestamp.
+    segmentsByGroup.forEach(
+        (group, groupSegments) ->
+            times.put(
+                group,
+                passBarriers(groupSegments)
+                    .thenCompose(unused -> readTime(group, TimestampProof.getDefaultInstance()))));
+    return awaitAll(times.values())
+        .thenCompose(unused -> raiseClocks(times))
+        .thenApply(cursor -> new SnapshotReader(dispatcher, sessions, segments, cursor));
+  }
+
+  public ReadSnapshot resumeSnapshot(ResourceSelection selection, String pageToken) {
+    return new SnapshotReader(
+        dispatcher, sessions, splitSelection(selection), PageToken.parseText(pageToken).cursor());
+  }
+
+  private List<ScanSegment> splitSelection(ResourceSelection selection) {
+    dispatcher.checkOpen();
+    ClusterConfig config = environment.config();
+    List<ScanSegment> segments =
+        ScanSegment.splitSelection(
+            selection, config, environment.keyring().getPrincipal(), encoder);
+    if (!config.getProtocolVersion().answersScans()) {
+      throw FencelineException.createUpgradePending("a snapshot", ProtocolVersion.V4);
+    }
+    return segments;
+  }
+
+  private CompletableFuture<Void> passBarriers(List<ScanSegment> segments) {
+    int count = Math.min(segments.size(), BARRIER_WINDOW);
+    CompletableFuture<Void> passed =
+        awaitAll(segments.stream().limit(count).map(this::passBarrier).toList());
+    return count == segments.size()
+        ? passed
+        : passed.thenCompose(unused -> passBarriers(segments.subList(count, segments.size())));
+  }
+
+  private CompletableFuture<ScanAnswer> passBarrier(ScanSegment segment) {
+    ScanQuery query = ScanQuery.newBuilder().setSelection(segment.selection()).build();
+    return dispatcher.startCall(new ScanCall(sessions, segment.group(), query));
+  }
+
+  private CompletableFuture<TimestampProof> readTime(int group, TimestampProof minimum) {
+    return CompletableFuture.supplyAsync(
+            () -> QuorumRead.createNonce(environment), dispatcher::execute)
+        .thenCompose(
+            nonce -> dispatcher.startCall(new GroupTimeCall(sessions, group, nonce, minimum)));
+  }
+
+  /**
+   * Makes every group pass the highest of the clocks, so that none can commit below it. The cursor
+   * keeps the first positions, which no effect above that timestamp precedes.
+   */
+  private CompletableFuture<SnapshotCursor> raiseClocks(
+      Map<Integer, CompletableFuture<TimestampProof>> times) {
+    TimestampProof highest =
+        times.values().stream()
+            .map(CompletableFuture::join)
+            .max(Comparator.comparingLong(TimestampProof::getTimestamp))
+            .orElseThrow();
+    List<Position> positions = new ArrayList<>();
+    List<CompletableFuture<TimestampProof>> raised = new ArrayList<>();
+    times.forEach(
+        (group, time) -> {
+          CommitProof proof = time.join().getVerdict().getProof();
+          positions.add(Position.parseReceipt(proof.getReceipts(0).toByteArray()));
+          if (time.join().getTimestamp() < highest.getTimestamp()) {
+            raised.add(readTime(group, highest));
+          }
+        });
+    return awaitAll(raised)
+        .thenApply(unused -> new SnapshotCursor(highest.getTimestamp(), positions));
+  }
+
+  /** Fails with the first failure, so that a refusal does not wait for a group that is down. */
+  private static CompletableFuture<Void> awaitAll(
+      Collection<? extends CompletableFuture<?>> calls) {
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+    for (CompletableFuture<?> call : calls) {
+      var unused =
+          call.handle((result, failure) -> failure != null && all.completeExceptionally(failure));
+    }
+    return all;
+  }
+}

@@ -1,0 +1,217 @@
+package dev.fenceline.client.internal.query;
+
+import dev.fenceline.protocol.AmbiguousNames;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import dev.fenceline.client.internal.call.Dispatcher;
+import java.time.Duration;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.InputRules;
+import dev.fenceline.protocol.Limits;
+import java.util.List;
+import java.util.Map;
+import dev.fenceline.protocol.Names;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.fenceline.client.PageRequest;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.protocol.wire.ScanAnswer;
+import dev.fenceline.protocol.wire.ScanPosition;
+import dev.fenceline.protocol.wire.ScanQuery;
+import dev.fenceline.protocol.wire.ScannedResource;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.SnapshotPage;
+import dev.fenceline.client.TimeWindow;
+import java.util.TreeMap;
+/** Reads one snapshot. Free windows and leases by holder are filters over its resources. */
+final class SnapshotReader implements ReadSnapshot {
+  /** Converts a resource, of whose leases {@code state} has all that overlap {@code window}. */
+  private interface Filter<T> {
+    List<T> selectItems(ResourceState state, TimeWindow window);
+  }
+
+  /** Collects one {@link SnapshotPage} from consecutive pages of replicas. */
+  private final class PageCollector<T> {
+    private final TimeWindow window;
+    private final int limit;
+    private final ByteString queryBytes;
+    private final Filter<T> filter;
+    private final Map<String, List<T>> itemsByResource = new TreeMap<>();
+    private int segmentIndex;
+    private ScanPosition start = ScanPosition.getDefaultInstance();
+    private int leaseCount;
+
+    /** The leases so far of the resource at {@code start}, and the time from which they count. */
+    private ResourceAnswer.@Nullable Builder partialState;
+
+    private long partialStartTime;
+
+    PageCollector(String parameters, TimeWindow window, PageRequest page, Filter<T> filter) {
+      this.window = window;
+      this.limit = page.limit();
+      this.filter = filter;
+      ByteString bytes =
+          ByteString.copyFromUtf8(window.start() + " " + window.end() + " " + parameters);
+      for (ScanSegment segment : segments) {
+        bytes = bytes.concat(segment.selection().toByteString());
+      }
+      this.queryBytes = bytes;
+      page.token().map(PageToken::parseText).ifPresent(this::continueAt);
+    }
+
+    private void continueAt(PageToken token) {
+      segmentIndex = token.segmentIndex();
+      start = token.start();
+      if (!token.equals(createToken()) || segmentIndex < 0 || segmentIndex >= segments.size()) {
+        throw new IllegalArgumentException(
+            "the page token is damaged or belongs to another query; repeat the parameters of the"
+                + " first page, which must select the same terminals");
+      }
+    }
+
+    CompletableFuture<SnapshotPage<T>> readPages() {
+      ScanSegment segment = segments.get(segmentIndex);
+      Position position = cursor.getPosition(segment.group());
+      int resourceLimit = leaseCount >= SnapshotPage.TARGET_LEASES ? 1 : countRemainingResources();
+      ScanQuery query =
+          ScanQuery.newBuilder()
+              .setSelection(segment.selection())
+              .setTimestamp(cursor.timestamp())
+              .setSequence(position.getSequence())
+              .setEpoch(position.getEpoch())
+              .setFrom(window.start())
+              .setTo(window.end())
+              .setResourceLimit(Math.min(resourceLimit, Limits.MAX_SCAN_RESOURCES))
+              .setStart(start)
+              .build();
+      return dispatcher
+          .startCall(new ScanCall(sessions, segment.group(), query))
+          .thenCompose(this::addPage);
+    }
+
+    private CompletableFuture<SnapshotPage<T>> addPage(ScanAnswer page) {
+      page.getResourcesList().forEach(this::addResource);
+      start = page.getNext();
+      segmentIndex += page.hasNext() ? 0 : 1;
+      boolean isLast = segmentIndex == segments.size();
+      int maxLeaseCount =
+          partialState == null ? SnapshotPage.TARGET_LEASES : SnapshotPage.MAX_LEASES;
+      if (!isLast && countRemainingResources() > 0 && leaseCount < maxLeaseCount) {
+        return readPages();
+      }
+      if (partialState != null) {
+        finishResource(start.getResource(), partialState.build(), start.getLeaseTime());
+      }
+      return CompletableFuture.completedFuture(
+          new SnapshotPage<>(
+              itemsByResource.values().stream().flatMap(List::stream).toList(),
+              isLast ? Optional.empty() : Optional.of(createToken().formatText())));
+    }
+
+    private void addResource(ScannedResource scanned) {
+      ResourceAnswer state = scanned.getState();
+      leaseCount += state.getLeasesCount();
+      if (partialState == null) {
+        boolean isContinued =
+            start.hasLeaseTime() && start.getResource().equals(scanned.getResource());
+        partialStartTime = isContinued ? start.getLeaseTime() : window.start();
+      } else {
+        partialState.mergeFrom(state).setHasMoreLeases(state.getHasMoreLeases());
+      }
+      if (!state.getHasMoreLeases()) {
+        finishResource(
+            scanned.getResource(),
+            partialState == null ? state : partialState.build(),
+            window.end());
+      } else if (partialState == null) {
+        partialState = state.toBuilder();
+      }
+    }
+
+    private void finishResource(String resource, ResourceAnswer answer, long endTime) {
+      partialState = null;
+      if (answer.getVersion() == 0) {
+        Queries.refuseEmptyAnswer(InputRules.describeMissingResource(resource));
+      }
+      ResourceState state = Queries.createState(resource, answer, Optional.empty());
+      itemsByResource.put(
+          resource, filter.selectItems(state, new TimeWindow(partialStartTime, endTime)));
+    }
+
+    private int countRemainingResources() {
+      return limit - itemsByResource.size();
+    }
+
+    private PageToken createToken() {
+      return PageToken.createToken(cursor, segmentIndex, start, queryBytes);
+    }
+  }
+
+  private final Dispatcher dispatcher;
+  private final GroupSessions sessions;
+  private final List<ScanSegment> segments;
+  private final SnapshotCursor cursor;
+
+  SnapshotReader(
+      Dispatcher dispatcher,
+      GroupSessions sessions,
+      List<ScanSegment> segments,
+      SnapshotCursor cursor) {
+    this.dispatcher = dispatcher;
+    this.sessions = sessions;
+    this.segments = segments;
+    this.cursor = cursor;
+  }
+
+  @Override
+  public SnapshotCursor getCursor() {
+    return cursor;
+  }
+
+  @Override
+  public CompletableFuture<SnapshotPage<ResourceState>> listResources(
+      TimeWindow window, PageRequest page) {
+    return readPage("resources", window, page, (state, covered) -> List.of(state));
+  }
+
+  @Override
+  public CompletableFuture<SnapshotPage<FreeWindows>> findFreeWindows(
+      TimeWindow window, Duration minimumLength, PageRequest page) {
+    long minimumSeconds = Queries.checkSearch(window, minimumLength);
+    return readPage(
+        "windows " + minimumSeconds,
+        window,
+        page,
+        (state, covered) -> {
+          List<TimeWindow> gaps = FreeWindowSearch.listGaps(state, covered, minimumSeconds);
+          return gaps.isEmpty()
+              ? List.of()
+              : List.of(new FreeWindows(state.resource(), state.version(), gaps));
+        });
+  }
+
+  @Override
+  public CompletableFuture<SnapshotPage<HeldLease>> listLeasesByHolder(
+      String holder, TimeWindow window, PageRequest page) {
+    Names.checkText("holder", holder, 1, Limits.MAX_NAME_BYTES);
+    InputRules.throwIfPresent(AmbiguousNames.describeName("holder", holder));
+    return readPage(
+        "leases " + holder,
+        window,
+        page,
+        (state, covered) ->
+            state.leases().stream()
+                .filter(lease -> lease.holder().equals(holder))
+                .map(lease -> new HeldLease(state.resource(), lease.start(), lease.end(), holder))
+                .toList());
+  }
+
+  private <T> CompletableFuture<SnapshotPage<T>> readPage(
+      String parameters, TimeWindow window, PageRequest page, Filter<T> filter) {
+    InputRules.throwIfPresent(InputRules.describeTime("from", window.start()));
+    return new PageCollector<>(parameters, window, page, filter).readPages();
+  }
+}
