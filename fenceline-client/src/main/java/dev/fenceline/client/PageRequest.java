@@ -1,6 +1,7 @@
 package dev.fenceline.client;
 
 import java.util.Optional;
+
 /**
  * Selects one page of a query of a {@link ReadSnapshot}.
  *

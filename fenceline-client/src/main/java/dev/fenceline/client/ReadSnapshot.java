@@ -1,9 +1,10 @@
 package dev.fenceline.client;
 
-import java.util.concurrent.CompletableFuture;
+import dev.fenceline.client.delivery.SnapshotCursor;
 import java.time.Duration;
 import java.util.List;
-import dev.fenceline.client.delivery.SnapshotCursor;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * A selection of resources after exactly the commits up to one timestamp, so it shows each branch
  * whole or not at all. It is thread-safe, holds nothing on the replicas, and needs no closing. A

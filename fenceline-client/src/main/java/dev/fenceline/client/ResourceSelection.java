@@ -1,10 +1,11 @@
 package dev.fenceline.client;
 
-import java.util.Collection;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
-import java.util.List;
 import dev.fenceline.protocol.Names;
+import java.util.Collection;
+import java.util.List;
+
 /** The resources that a {@link ReadSnapshot} covers. */
 public sealed interface ResourceSelection {
   /** The most names in one selection. */

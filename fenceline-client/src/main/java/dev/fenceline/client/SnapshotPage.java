@@ -2,6 +2,7 @@ package dev.fenceline.client;
 
 import java.util.List;
 import java.util.Optional;
+
 /**
  * One page of a query of a {@link ReadSnapshot}.
  *

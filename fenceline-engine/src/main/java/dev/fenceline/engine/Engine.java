@@ -1,6 +1,5 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.wire.ScanAnswer;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.StateMachine.Barrier;
 import dev.fenceline.engine.StateMachine.LaunchBarrier;
@@ -26,6 +25,7 @@ import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreStart;
+import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.ArrayList;
 import java.util.List;

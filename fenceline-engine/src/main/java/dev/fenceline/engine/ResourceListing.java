@@ -1,10 +1,18 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.wire.ResourceRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import dev.fenceline.protocol.Names;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+
 /**
  * Lists the resources that have a version, in {@link Names#SCAN_ORDER}. It merges the store's rows
  * with the names that the store may lack, so a page does not depend on which rows are stored.

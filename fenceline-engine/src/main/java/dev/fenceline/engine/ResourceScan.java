@@ -1,16 +1,13 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.wire.Applied;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.Limits;
-import java.util.List;
 import dev.fenceline.protocol.Names;
-import org.jspecify.annotations.Nullable;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.protocol.wire.ScanAnswer;
@@ -18,9 +15,12 @@ import dev.fenceline.protocol.wire.ScanPosition;
 import dev.fenceline.protocol.wire.ScanQuery;
 import dev.fenceline.protocol.wire.ScanSelection;
 import dev.fenceline.protocol.wire.ScannedResource;
-import dev.fenceline.protocol.config.Setting;
 import java.nio.charset.StandardCharsets;
-import dev.fenceline.engine.state.StateReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The progress of one page of a snapshot. Blocks may execute between its steps, since each resource
  * is rewound to the timestamp through its history. It adds nothing to the cache, and holds no
@@ -86,7 +86,8 @@ public final class ResourceScan {
   }
 
   /** Lists some names, undoes one version or reads one resource. Returns null unless it is done. */
-  @Nullable ScanAnswer runStep(GroupState state, MissingResults missingResults) throws RefusalException {
+  @Nullable ScanAnswer runStep(GroupState state, MissingResults missingResults)
+      throws RefusalException {
     if (!state.instanceToken.equals(stateToken)) {
       throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica has reloaded its state");
     }
@@ -171,7 +172,8 @@ public final class ResourceScan {
     }
   }
 
-  private Applied readVersion(GroupState state, MissingResults missingResults, Resource resource, long version)
+  private Applied readVersion(
+      GroupState state, MissingResults missingResults, Resource resource, long version)
       throws RefusalException {
     long maxByteCount = state.config.getSetting(Setting.SCAN_UNDO_BYTES);
     if (undoByteCount + (resource.version - version + 1) * VERSION_BYTES > maxByteCount) {

@@ -196,7 +196,9 @@ final class ResourceTable {
     return resource;
   }
 
-  /** Like {@link #getResource}, but it leaves the cache unchanged. The result is only for reading. */
+  /**
+   * Like {@link #getResource}, but it leaves the cache unchanged. The result is only for reading.
+   */
   Resource peekResource(String name) {
     Resource resource = resources.get(name);
     return resource == null ? loadResource(name) : resource;

@@ -1,16 +1,17 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.LeaseRecord;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ResourceQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
-import dev.fenceline.protocol.effect.EffectCursor;
 import java.util.HashMap;
-import dev.fenceline.protocol.wire.LeaseRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.fenceline.protocol.wire.ResourceAnswer;
-import dev.fenceline.protocol.wire.ResourceQuery;
+
 /** The difference between a resource's committed state and its state at an earlier timestamp. */
 final class ResourceUndo {
   /** By start: each lease that a later commit has touched, or empty if it did not exist. */

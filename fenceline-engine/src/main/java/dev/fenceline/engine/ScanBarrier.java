@@ -1,9 +1,10 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.wire.ScanSelection;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.fenceline.protocol.wire.ScanSelection;
+
 /** Waits until no commit up to a timestamp can still change the resources of a selection. */
 final class ScanBarrier implements StateMachine.Barrier {
   private final List<Contention> contentions = new ArrayList<>();

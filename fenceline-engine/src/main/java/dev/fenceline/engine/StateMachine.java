@@ -1,6 +1,5 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.wire.ScanAnswer;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.Principal;
@@ -18,6 +17,7 @@ import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreStart;
+import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

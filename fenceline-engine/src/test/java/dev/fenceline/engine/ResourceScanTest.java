@@ -1,47 +1,48 @@
 package dev.fenceline.engine;
 
-import java.util.ArrayList;
-import dev.fenceline.protocol.batch.Batches;
-import java.util.Comparator;
+import static dev.fenceline.engine.TestCluster.acquireLease;
+import static dev.fenceline.engine.TestCluster.postLine;
+import static dev.fenceline.engine.TestCluster.releaseLease;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
 import dev.fenceline.doubles.DigestKeyring;
-import org.junit.jupiter.params.provider.EnumSource;
+import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.LeaseRecord;
-import dev.fenceline.protocol.Limits;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.fenceline.protocol.batch.ParsedBatch;
-import dev.fenceline.protocol.Principal;
-import java.util.Random;
-import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResourceAnswer;
-import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.ScanQuery;
 import dev.fenceline.protocol.wire.ScanSelection;
 import dev.fenceline.protocol.wire.ScannedResource;
-import java.util.Set;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import dev.fenceline.protocol.wire.SignedBatch;
-import org.junit.jupiter.api.Test;
 import dev.fenceline.protocol.wire.TimestampProof;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.fenceline.engine.TestCluster.acquireLease;
-import static dev.fenceline.engine.TestCluster.postLine;
-import static dev.fenceline.engine.TestCluster.releaseLease;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-
-import dev.fenceline.engine.TestGroup.Reply;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.wire.Request;
-import dev.fenceline.protocol.wire.Attempt;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages of snapshots, on a replica with a large cache and on one with none. */
 class ResourceScanTest {
@@ -57,7 +58,8 @@ class ResourceScanTest {
   void listsPrefixWithAnyCache(long flushIntervalMs) throws RefusalException {
     cluster = new TestCluster(Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, flushIntervalMs), 1);
     Random random = new Random(1);
-    Set<String> names = new TreeSet<>(Comparator.comparing(String::length).thenComparing(n -> n));
+    Set<String> names =
+        new TreeSet<>(Comparator.comparingInt(String::length).thenComparing(Function.identity()));
     for (int block = 0; block < 20; block++) {
       List<Effect> effects = new ArrayList<>();
       for (int index = 0; index < 60; index++) {
@@ -72,7 +74,8 @@ class ResourceScanTest {
     for (String prefix : List.of("T01/", "T02/z0/1", "T01/z0/20", "T01/z0/1012", "T01/z3")) {
       assertThat(readPages(0, createQuery(0, prefix).setResourceLimit(200)))
           .extracting(ScannedResource::getResource)
-          .containsExactlyElementsOf(names.stream().filter(n -> n.startsWith(prefix)).toList());
+          .containsExactlyElementsOf(
+              names.stream().filter(name -> name.startsWith(prefix)).toList());
     }
   }
 

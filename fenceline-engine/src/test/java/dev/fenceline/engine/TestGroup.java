@@ -1,8 +1,5 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.wire.ScanAnswer;
-import dev.fenceline.protocol.wire.ScanQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +10,7 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -45,6 +43,8 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ScanAnswer;
+import dev.fenceline.protocol.wire.ScanQuery;
 import dev.fenceline.protocol.wire.Vote;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package dev.fenceline.protocol;
 
-import java.util.Arrays;
-import java.util.Comparator;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 

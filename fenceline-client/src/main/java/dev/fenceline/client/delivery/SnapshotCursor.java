@@ -1,10 +1,11 @@
 package dev.fenceline.client.delivery;
 
+import dev.fenceline.protocol.Names;
 import java.util.Arrays;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.List;
-import dev.fenceline.protocol.Names;
+import java.util.stream.Collectors;
+
 /**
  * Where the effects after a snapshot begin. A stream is not in timestamp order, so a watch reads
  * from the positions and drops the commits that the snapshot includes. Save it as {@link

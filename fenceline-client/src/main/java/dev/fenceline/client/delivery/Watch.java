@@ -1,7 +1,8 @@
 package dev.fenceline.client.delivery;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** The delivery of the effects after a snapshot. It is thread-safe, and no method blocks. */
 public interface Watch {
   /** Processes a watch's deliveries, one at a time. */

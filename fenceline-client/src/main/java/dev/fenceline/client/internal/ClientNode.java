@@ -1,8 +1,5 @@
 package dev.fenceline.client.internal;
 
-import dev.fenceline.client.ReadSnapshot;
-import dev.fenceline.client.ResourceSelection;
-import dev.fenceline.client.internal.query.SnapshotOpener;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientEndpoint;
@@ -18,6 +15,8 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.internal.call.Dispatcher;
@@ -33,6 +32,7 @@ import dev.fenceline.client.internal.query.Compensator;
 import dev.fenceline.client.internal.query.Explainer;
 import dev.fenceline.client.internal.query.Operations;
 import dev.fenceline.client.internal.query.Queries;
+import dev.fenceline.client.internal.query.SnapshotOpener;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;

@@ -1,12 +1,12 @@
 package dev.fenceline.client.stream;
 
-import dev.fenceline.client.delivery.SnapshotCursor;
-import dev.fenceline.client.delivery.Watch;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.DeliveryHandler;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.client.delivery.Watch;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;

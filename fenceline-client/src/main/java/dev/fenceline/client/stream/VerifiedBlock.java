@@ -1,10 +1,10 @@
 package dev.fenceline.client.stream;
 
-import dev.fenceline.protocol.restore.Restores;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockResults;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package dev.fenceline.engine.calendar;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Names;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The disjoint leases of one resource, in pages that are loaded on demand, with one cursor.
@@ -87,7 +87,9 @@ public final class Calendar extends PageDirectory {
     return false;
   }
 
-  /** Visits the leases that end after {@code time}, and changes neither the cursor nor the cache. */
+  /**
+   * Visits the leases that end after {@code time}, and changes neither the cursor nor the cache.
+   */
   public void visitLeases(long time, LeaseVisitor visitor) {
     for (long after = time; after != Long.MAX_VALUE; ) {
       PageContent page = peekPage(after + 1);

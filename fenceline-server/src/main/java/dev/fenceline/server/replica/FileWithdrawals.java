@@ -1,6 +1,5 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.protocol.wire.ScanSelection;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -14,6 +13,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.ScanSelection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,7 +1,6 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.engine.ResourceScan;
-import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -16,6 +15,7 @@ import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreStart;
+import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
 import java.util.Objects;

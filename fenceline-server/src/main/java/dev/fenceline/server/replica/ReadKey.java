@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReadReply;
+
 /**
  * Identifies a read or a scan. It is comparable, so that request ids with equal hash codes cannot
  * slow down a lookup.

@@ -13,7 +13,6 @@ import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
-import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Refusal;

@@ -1,28 +1,29 @@
 package dev.fenceline.server.replica;
-import dev.fenceline.consensus.Consensus;
 
-import dev.fenceline.protocol.wire.Answer;
-import java.util.ArrayDeque;
-import dev.fenceline.protocol.runtime.Connection;
-import java.util.Deque;
-import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.wire.ErrorCode;
-import java.util.HashMap;
-import dev.fenceline.protocol.runtime.InputFailures;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.engine.ResourceScan;
+import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.SharedCapacity;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.runtime.InputFailures;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.runtime.TokenBucket;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.Refusal;
-import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.engine.ResourceScan;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.ScanRequest;
-import dev.fenceline.protocol.runtime.Scheduler;
-import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.SharedCapacity;
-import dev.fenceline.engine.StateMachine;
-import dev.fenceline.protocol.runtime.TokenBucket;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 /**
  * Answers the pages of snapshots. Each passes the read barrier, and then runs in slices, for one
  * reader after another, within {@code scan_cpu_percent} of the event loop.

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ConflictingReceipts;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.HistoryAnswer;
@@ -23,6 +24,7 @@ import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.ArrayList;
@@ -43,20 +45,42 @@ final class ReadBehaviors {
       case OUTCOME -> answer.setOutcome(OutcomeAnswer.getDefaultInstance());
       default -> answer.setAppliedEffects(AppliedEffectsAnswer.getDefaultInstance());
     }
+    return createReply(request.getRequestId(), answer);
+  }
+
+  private static Frame createReply(long requestId, Answer.Builder answer) {
     ByteString bytes = answer.build().toByteString();
     return Frame.newBuilder()
         .setReadReply(
             ReadReply.newBuilder()
-                .setRequestId(request.getRequestId())
+                .setRequestId(requestId)
                 .setAnswer(bytes)
                 .setAnswerDigest(Digests.computeDigest(Digests.Domain.ANSWER, bytes)))
         .build();
+  }
+
+  /** Returns an empty last page, which also passes a barrier, or claims an expiry. */
+  private static Frame createFalsePage(long requestId) {
+    if (requestId % 3 != 0) {
+      return createReply(requestId, Answer.newBuilder().setScan(ScanAnswer.getDefaultInstance()));
+    }
+    Frame.Builder frame = Frame.newBuilder();
+    frame
+        .getReadReplyBuilder()
+        .setRequestId(requestId)
+        .getRefusalBuilder()
+        .setCode(ErrorCode.SNAPSHOT_EXPIRED);
+    return frame.build();
   }
 
   /** Answers every read at once with the initial state, so that two liars always match. */
   static final class StaleReads implements ByzantineBehavior {
     @Override
     public @Nullable Frame rewriteInbound(Connection connection, Frame frame) {
+      if (frame.hasScan()) {
+        connection.send(createFalsePage(frame.getScan().getRequestId()));
+        return null;
+      }
       if (!frame.hasRead()) {
         return frame;
       }

@@ -8,7 +8,11 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.PageRequest;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
@@ -23,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator or the operator, on the production client. It has no disk. */
@@ -107,6 +112,34 @@ public final class ClientNode extends Node {
         page -> monitor.checkHistoryRead(start, page, mayPrune()));
   }
 
+  /** Reads a snapshot in pages of {@code limit} resources, and checks the answer. */
+  public CompletableFuture<List<ResourceState>> readSnapshot(
+      ResourceSelection selection, int limit) {
+    ClientMonitor.Start start = cluster.getMonitor().getClients().recordStart();
+    CompletableFuture<ReadSnapshot> opened = getClient().openReadSnapshot(selection);
+    return checkResult(
+        opened.thenCompose(
+            snapshot -> readPages(snapshot, new PageRequest(limit, Optional.empty()))),
+        resources ->
+            cluster
+                .getMonitor()
+                .getReadSnapshots()
+                .checkSnapshot(start, selection, opened.join().getCursor(), resources));
+  }
+
+  private static CompletableFuture<List<ResourceState>> readPages(
+      ReadSnapshot snapshot, PageRequest request) {
+    return snapshot
+        .listResources(TimeWindow.ALL, request)
+        .thenCompose(
+            page ->
+                page.nextPageToken()
+                    .map(token -> readPages(snapshot, request.withToken(token)))
+                    .orElse(CompletableFuture.completedFuture(List.of()))
+                    .thenApply(
+                        rest -> Stream.concat(page.items().stream(), rest.stream()).toList()));
+  }
+
   /** Looks up a decision, and checks the answer. */
   public CompletableFuture<Optional<Outcome.Certified>> readOutcome(DecisionId id) {
     ClientMonitor monitor = cluster.getMonitor().getClients();
@@ -171,6 +204,7 @@ public final class ClientNode extends Node {
       violations.check(
           refusal.isRetryable()
               || isFaulty()
+              || (refusal.getCode() == FencelineException.Code.SNAPSHOT_EXPIRED && mayPrune())
               || (refusal.getCode() == FencelineException.Code.DATE_OUT_OF_RETENTION && mayPrune()),
           Violations.Invariant.CLIENT_OUTCOME,
           "a valid call of %s failed with %s",

@@ -78,7 +78,7 @@ final class RestoreSimulation {
   }
 
   private void runRounds(Path directory) {
-    declareLedgerShard();
+    declareLedgerShard(cluster, membership);
     backups.forEach(SimulatedBackups::createBackup);
     for (int remaining = sampler.selectOne(1, 2, 2, 3); remaining > 0; remaining--) {
       if (sampler.drawPercent(15)) {
@@ -100,9 +100,10 @@ final class RestoreSimulation {
   }
 
   /** A consumer with a port is a shard, whose record an acceptance reads. */
-  private void declareLedgerShard() {
+  static void declareLedgerShard(SimulatedCluster cluster, MembershipOperator membership) {
     Principal consumer = cluster.getConsumer().getPrincipal();
     ClusterConfig config = cluster.getConfig();
+    List<Integer> groups = config.getMember(consumer).consumedGroups();
     membership.submitChange(
         MembershipChanges.createMemberChange(
             config,

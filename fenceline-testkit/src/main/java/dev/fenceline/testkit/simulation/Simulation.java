@@ -40,6 +40,7 @@ public final class Simulation {
   private final RandomSampler sampler;
   private final SwarmProfile profile;
   private final Workload workload;
+  private final @Nullable SnapshotWorkload snapshots;
   private final FaultSchedule faults;
   private final boolean replacesKeys;
   private final boolean switchesVersion;
@@ -63,6 +64,9 @@ public final class Simulation {
     if (profile == SwarmProfile.CATCH_UP || sampler.drawPercent(30)) {
       cluster.getNetwork().addFilter(new ReadProber(cluster, new RandomSampler(random.split())));
     }
+    // 13 is coprime to the other periods too.
+    snapshots =
+        seed % 13 < 3 ? new SnapshotWorkload(cluster, new RandomSampler(random.split())) : null;
   }
 
   /** Runs one seed on the calling thread. {@code traceOutput} receives a line for each event. */
@@ -114,6 +118,9 @@ public final class Simulation {
     workload.scheduleOperations(
         isLong ? sampler.selectOne(40, 200) : isContended ? 40 : sampler.selectOne(15, 25, 40),
         durationNanos);
+    if (snapshots != null) {
+      snapshots.scheduleOperations(isLong ? 40 : 12, durationNanos);
+    }
     faults.scheduleFaults(durationNanos);
     if (replacesKeys || switchesVersion) {
       scheduleChanges(durationNanos);
@@ -127,6 +134,11 @@ public final class Simulation {
     CompletableFuture<ResourceState> read = workload.startFinalRead();
     cluster.runUntil(
         PROGRESS_TIMEOUT, "a read succeeds", () -> read.state() == Future.State.SUCCESS);
+    if (snapshots != null && cluster.getCoordinator(0).getLearnedVersion().answersScans()) {
+      CompletableFuture<?> snapshot = snapshots.startFinalSnapshot();
+      cluster.runUntil(
+          PROGRESS_TIMEOUT, "a snapshot succeeds", () -> snapshot.state() == Future.State.SUCCESS);
+    }
     if (cluster.getPlan().groupCount() > 1 && sampler.drawPercent(25)) {
       new QuietPhase(cluster, sampler, workload, PROGRESS_TIMEOUT).runPhase();
       cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
@@ -151,6 +163,7 @@ public final class Simulation {
     counts.put("pruned_checkpoints", (long) cluster.getMonitor().getPrunedCheckpointCount());
     counts.put("commits_checked_past_retention", (long) retainedCommitCount);
     counts.put("reads", (long) workload.getCompletedReadCount());
+    counts.put("read_snapshots", (long) cluster.getMonitor().getReadSnapshots().getSnapshotCount());
     counts.put("replica_reads", cluster.getMonitor().getReplicaReadCount());
     counts.put("repeated_calls", (long) workload.getRepeatedCallCount());
     counts.put("groups_with_changed_faulty_set", faults.countGroupsWithChangedFaultySet());

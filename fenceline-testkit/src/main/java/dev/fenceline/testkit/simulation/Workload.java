@@ -107,6 +107,11 @@ final class Workload {
   }
 
   private void runOnCoordinator(Consumer<ClientNode> action) {
+    runOnCoordinator(cluster, sampler, action);
+  }
+
+  static void runOnCoordinator(
+      SimulatedCluster cluster, RandomSampler sampler, Consumer<ClientNode> action) {
     ClientNode coordinator =
         cluster.getCoordinator(sampler.drawIndex(cluster.getPlan().coordinatorCount()));
     if (coordinator.isRunning()) {
@@ -174,14 +179,16 @@ final class Workload {
     var _ = read.thenRun(() -> completedReadCount++);
   }
 
-  private DecisionId createDecisionId(String home) {
-    // A planner takes the date from its plan, so a wrong clock on its host does not change it.
+  /** A planner takes the date from its plan, so a wrong clock on its host does not change it. */
+  static long getPlanDate(SimulatedCluster cluster) {
     long seconds =
         (SimulatedProcess.START_WALL_CLOCK_MS + cluster.getQueue().getNowNanos() / 1_000_000)
             / 1_000;
-    long date =
-        seconds - seconds % cluster.getConfig().getSetting(Setting.DATE_GRANULARITY_SECONDS);
-    DecisionId id = new DecisionId(home, date, "decision-" + decisions.size());
+    return seconds - seconds % cluster.getConfig().getSetting(Setting.DATE_GRANULARITY_SECONDS);
+  }
+
+  private DecisionId createDecisionId(String home) {
+    DecisionId id = new DecisionId(home, getPlanDate(cluster), "decision-" + decisions.size());
     decisions.add(id);
     return id;
   }

@@ -64,6 +64,7 @@ final class SimulationTest {
                 "release.contended",
                 "release.expired",
                 "reads",
+                "read_snapshots",
                 "replica_reads",
                 "repeated_calls",
                 "groups_with_changed_faulty_set",

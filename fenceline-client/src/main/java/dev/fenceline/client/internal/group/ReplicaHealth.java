@@ -104,8 +104,8 @@ public final class ReplicaHealth {
   }
 
   /**
-   * Suspects the replicas in {@code replicaMask}. Of the followers with one duty it suspects
-   * at most the number that can be faulty: if more are late, the group is overloaded.
+   * Suspects the replicas in {@code replicaMask}. Of the followers with one duty it suspects at
+   * most the number that can be faulty: if more are late, the group is overloaded.
    */
   public void suspectReplicas(Duty duty, int replicaMask) {
     long nowNanos = ticker.getNowNanos();

@@ -1,16 +1,17 @@
 package dev.fenceline.client.internal.query;
 
-import dev.fenceline.protocol.wire.Request;
 import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.client.internal.group.GroupSessions;
-import dev.fenceline.protocol.wire.GroupTimeQuery;
-import dev.fenceline.protocol.batch.IssuedTimestamps;
 import dev.fenceline.client.internal.group.OrderedCall;
+import dev.fenceline.protocol.batch.IssuedTimestamps;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.protocol.wire.OrderedRead;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.TimestampProof;
+
 /** Certifies a group's clock through its log, once that has reached the timestamp of a proof. */
 final class GroupTimeCall extends OrderedCall<TimestampProof> {
   private final GroupSessions sessions;

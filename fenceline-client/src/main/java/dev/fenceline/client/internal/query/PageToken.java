@@ -1,12 +1,13 @@
 package dev.fenceline.client.internal.query;
 
-import java.util.Base64;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.wire.ScanPosition;
-import dev.fenceline.client.delivery.SnapshotCursor;
-import java.nio.charset.StandardCharsets;import java.util.zip.CRC32C;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.zip.CRC32C;
 
 /**
  * Where a query of a snapshot continues. It holds all state of the query, so any client can use it.

@@ -1,6 +1,5 @@
 package dev.fenceline.client.internal.query;
 
-import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.DecisionEffects;
@@ -22,6 +21,7 @@ import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.HistoryAnswer;
@@ -97,13 +97,16 @@ public final class Queries {
     return minimumSeconds;
   }
 
-  static ResourceState createState(String resource, ResourceAnswer answer, Optional<Certificate> certificate) {
+  static ResourceState createState(
+      String resource, ResourceAnswer answer, Optional<Certificate> certificate) {
     return new ResourceState(
         resource,
         answer.getVersion(),
         answer.getBalance(),
         answer.getLeasesList().stream()
-            .map(lease -> new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()))
+            .map(
+                lease ->
+                    new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()))
             .toList(),
         answer.getHasMoreLeases(),
         certificate);

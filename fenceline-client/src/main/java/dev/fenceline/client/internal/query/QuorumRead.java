@@ -1,7 +1,5 @@
 package dev.fenceline.client.internal.query;
 
-import java.util.function.Predicate;
-import dev.fenceline.protocol.wire.Result;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.ClusterOperations;
@@ -27,12 +25,14 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Result;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A query that needs 5 matching answers, and goes through the log if 5 answers differ. */
@@ -310,7 +310,8 @@ final class QuorumRead extends PendingCall<ClusterOperations.QueryResult> {
       return;
     }
 
-    OrderedRead read = OrderedRead.newBuilder().setQuery(query).setNonce(createNonce(environment)).build();
+    OrderedRead read =
+        OrderedRead.newBuilder().setQuery(query).setNonce(createNonce(environment)).build();
     orderedRead =
         new Submission(
             Request.newBuilder().setRead(read),

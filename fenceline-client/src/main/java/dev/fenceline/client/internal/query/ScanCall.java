@@ -1,28 +1,29 @@
 package dev.fenceline.client.internal.query;
 
-import dev.fenceline.client.internal.group.Router;
-import dev.fenceline.protocol.wire.Answer;
 import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.wire.ErrorCode;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.FencelineException;
-import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
-import java.util.HashMap;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.group.PendingRequest;
-import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.wire.ReadReply;
-import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.client.internal.group.RefusalTally;
 import dev.fenceline.client.internal.group.ReplicaHealth;
+import dev.fenceline.client.internal.group.Router;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ReadReply;
+import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.ScanQuery;
 import dev.fenceline.protocol.wire.ScanRequest;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One {@link ScanQuery}. Honest replicas give the same page in every block, so 3 matching answers
  * suffice: one follower sends the page, and two its digest. After a mismatch, a refusal or a
@@ -190,7 +191,9 @@ final class ScanCall extends PendingCall<ScanAnswer> {
     }
   }
 
-  /** A replica that is silent counts only after a timeout, since another may have ended the wait. */
+  /**
+   * A replica that is silent counts only after a timeout, since another may have ended the wait.
+   */
   private void suspectAssignedReplicas(int wrongMask, int silentMask) {
     int failedMask = wrongMask | (exchange.hasTimedOut() ? silentMask : 0);
     getSession().health.suspectReplicas(ReplicaHealth.Duty.SCANS, assignedMask & failedMask);

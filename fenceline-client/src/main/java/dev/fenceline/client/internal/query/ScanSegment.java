@@ -1,22 +1,23 @@
 package dev.fenceline.client.internal.query;
 
-import java.util.ArrayList;
-import dev.fenceline.client.internal.decision.BranchEncoder;
-import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.client.FencelineException;
-import java.util.Iterator;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.internal.decision.BranchEncoder;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.ScanSelection;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import dev.fenceline.protocol.Names;
 import java.util.Objects;
-import dev.fenceline.protocol.Principal;
-import dev.fenceline.client.ResourceSelection;
-import dev.fenceline.protocol.wire.ScanSelection;
 import java.util.Set;
-import java.nio.charset.StandardCharsets;
 import java.util.TreeMap;
 import java.util.TreeSet;
+
 /** The part of a selection that one {@link ScanQuery} can name. */
 record ScanSegment(int group, ScanSelection selection) {
   /** Returns the segments of {@code selection}, which are the same in every client of a member. */

@@ -1,28 +1,29 @@
 package dev.fenceline.client.internal.query;
 
-import java.util.ArrayList;
-import dev.fenceline.client.internal.decision.BranchEncoder;
-import dev.fenceline.protocol.config.ClusterConfig;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import dev.fenceline.protocol.wire.CommitProof;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import dev.fenceline.client.internal.call.Dispatcher;
-import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.client.FencelineException;
-import dev.fenceline.client.internal.group.GroupSessions;
-import java.util.List;
-import java.util.Map;
-import dev.fenceline.client.delivery.Position;
-import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.client.internal.decision.BranchEncoder;
+import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.ScanQuery;
-import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.protocol.wire.TimestampProof;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
 /** Chooses the timestamps of snapshots. models/snapshot_time.pml checks the steps. */
 public final class SnapshotOpener {
   /** The most barriers that one group is asked for at a time. */

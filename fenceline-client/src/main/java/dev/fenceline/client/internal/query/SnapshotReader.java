@@ -1,31 +1,32 @@
 package dev.fenceline.client.internal.query;
 
-import dev.fenceline.protocol.AmbiguousNames;
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
+import dev.fenceline.client.PageRequest;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.SnapshotPage;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.internal.call.Dispatcher;
-import java.time.Duration;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.AmbiguousNames;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
-import java.util.List;
-import java.util.Map;
 import dev.fenceline.protocol.Names;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.fenceline.client.PageRequest;
-import dev.fenceline.client.delivery.Position;
-import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.protocol.wire.ResourceAnswer;
-import dev.fenceline.client.ResourceState;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.ScanPosition;
 import dev.fenceline.protocol.wire.ScanQuery;
 import dev.fenceline.protocol.wire.ScannedResource;
-import dev.fenceline.client.delivery.SnapshotCursor;
-import dev.fenceline.client.SnapshotPage;
-import dev.fenceline.client.TimeWindow;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one snapshot. Free windows and leases by holder are filters over its resources. */
 final class SnapshotReader implements ReadSnapshot {
   /** Converts a resource, of whose leases {@code state} has all that overlap {@code window}. */

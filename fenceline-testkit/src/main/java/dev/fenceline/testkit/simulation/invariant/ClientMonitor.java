@@ -212,7 +212,7 @@ public final class ClientMonitor {
     return effects.stream().filter(effect -> !(effect instanceof Effect.ExpectVersion)).toList();
   }
 
-  private @Nullable Version checkVersionRead(Start start, String resource, long number) {
+  @Nullable Version checkVersionRead(Start start, String resource, long number) {
     ResourceHistory history = state.getResource(resource);
     if (!violations.check(
         number >= 0 && number <= history.getLatest().number(),

@@ -32,6 +32,7 @@ public final class Monitor {
   private final RequestMonitor requests;
   private final CommittedState state;
   private final ClientMonitor clients;
+  private final SnapshotMonitor readSnapshots;
   private final VoteMonitor votes;
   private final ReasonMonitor reasons;
   private final Map<CheckpointId, List<byte[]>> checkpointRows = new HashMap<>();
@@ -45,6 +46,7 @@ public final class Monitor {
     requests = new RequestMonitor(config);
     state = new CommittedState(config, violations, requests);
     clients = new ClientMonitor(state, violations, requests);
+    readSnapshots = new SnapshotMonitor(state, violations, clients);
     votes = new VoteMonitor(violations, liars, logs);
     reasons = new ReasonMonitor(violations, config.groupCount(), config.getProtocolVersion());
   }
@@ -69,6 +71,10 @@ public final class Monitor {
 
   public ClientMonitor getClients() {
     return clients;
+  }
+
+  public SnapshotMonitor getReadSnapshots() {
+    return readSnapshots;
   }
 
   public VoteMonitor getVotes() {
@@ -211,6 +217,7 @@ public final class Monitor {
   public void checkFinalState() {
     state.checkReadOnlyExpectations();
     clients.checkChoices();
+    readSnapshots.checkFinalState();
     violations.throwFirst();
   }
 }

@@ -31,6 +31,8 @@ public final class Violations {
     COMMIT_ORDER,
     /** P4: an operation that starts after a certificate was returned comes after that commit. */
     REAL_TIME_ORDER,
+    /** P3 and P4: a snapshot holds exactly the commits up to its timestamp. */
+    SNAPSHOT,
     /** P5: a client reports the certified outcome, or that it does not know. */
     CLIENT_OUTCOME,
     /** P6: no alarm with at most 2 faulty members. */
