@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.protocol.effect.EffectCursor;
 import static dev.fenceline.protocol.RulesVersion.V2;
 import static dev.fenceline.protocol.RulesVersion.V3;
 import static dev.fenceline.protocol.RulesVersion.V4;
@@ -131,8 +132,11 @@ public final class ExecutionRules {
     return version.isAtLeast(V2);
   }
 
-  boolean acceptsLinePairs() {
-    return version.isAtLeast(V2);
+  int getLastOperation() {
+    if (version.isAtLeast(V4)) {
+      return EffectCursor.LAST_OPERATION;
+    }
+    return version.isAtLeast(V2) ? EffectCursor.LINE_PAIR : EffectCursor.EXPECT_VERSION;
   }
 
   boolean checksLinePairsAndNewNames() {

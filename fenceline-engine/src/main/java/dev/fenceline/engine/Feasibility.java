@@ -201,7 +201,7 @@ final class Feasibility {
       ResolvedEffect effect, @Nullable Holds holds, @Nullable ReservedDecision own) {
     ResolvedEffect earlier = findEarlierChange(effect);
     if (earlier != null) {
-      boolean isHeld = earlier.isAcquire() && earlier.hasSameText(effect);
+      boolean isHeld = earlier.acquiresLease(effect);
       if (isHeld) {
         earlier.releasedAtIndex = effect.index;
       }

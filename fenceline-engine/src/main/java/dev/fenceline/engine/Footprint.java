@@ -144,7 +144,7 @@ final class Footprint {
   boolean acquiresLease(ResolvedEffect release) {
     if (acquired.containsTime(release.first)) {
       for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
-        if (effect.isAcquire() && effect.first == release.first && effect.hasSameText(release)) {
+        if (effect.acquiresLease(release)) {
           return true;
         }
       }

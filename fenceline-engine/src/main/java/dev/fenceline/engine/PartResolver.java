@@ -119,8 +119,8 @@ final class PartResolver {
     }
     int firstIndex = effectCount;
     // A transient part is launched for a future block, which has the current rules.
-    boolean acceptsLinePairs = isTransient || rules.acceptsLinePairs();
-    for (EffectCursor cursor = new EffectCursor(bytes, acceptsLinePairs);
+    int lastOperation = isTransient ? EffectCursor.LAST_OPERATION : rules.getLastOperation();
+    for (EffectCursor cursor = new EffectCursor(bytes, lastOperation);
         cursor.advance();
         effectCount++) {
       if (effectCount == effects.length) {

@@ -23,6 +23,7 @@ final class ResolvedEffect {
   int textLength;
   int nameHash;
   boolean isPairStart;
+  private boolean hasExpectedEnd;
 
   /** The cached page of the resource's calendar that most likely covers the first operand. */
   int pageIndex;
@@ -56,6 +57,7 @@ final class ResolvedEffect {
     index = cursor.getIndex();
     operation = cursor.getOperation();
     isPairStart = cursor.isPairStart();
+    hasExpectedEnd = cursor.hasExpectedEnd();
     first = cursor.getFirstOperand();
     second = cursor.getSecondOperand();
     part = cursor.getPart();
@@ -161,7 +163,16 @@ final class ResolvedEffect {
     return isAcquire() && other.isAcquire() && first < other.second && other.first < second;
   }
 
-  boolean hasSameText(ResolvedEffect other) {
+  /** Returns whether this effect acquires the lease that {@code release} names. */
+  boolean acquiresLease(ResolvedEffect release) {
+    return isAcquire() && first == release.first && release.acceptsEnd(second) && hasSameText(release);
+  }
+
+  private boolean acceptsEnd(long end) {
+    return !hasExpectedEnd || end == second;
+  }
+
+  private boolean hasSameText(ResolvedEffect other) {
     return Arrays.equals(
         part,
         textOffset,
@@ -180,6 +191,7 @@ final class ResolvedEffect {
     calendar.suggestPage(pageIndex);
     return calendar.seekLease(first)
         && calendar.getStart() == first
+        && acceptsEnd(calendar.getEnd())
         && calendar.hasHolder(part, textOffset, textLength);
   }
 }

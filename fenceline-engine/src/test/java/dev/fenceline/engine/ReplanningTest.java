@@ -1,5 +1,9 @@
 package dev.fenceline.engine;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import java.util.List;
 import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,6 +56,39 @@ class ReplanningTest {
     commitEffects(acquireLease(BERTH, 0, 10));
 
     assertThat(findFailure(acquireLease(BERTH, 5, 25)).hasConflictingLease()).isFalse();
+  }
+
+  @Test
+  void releasesALeaseOnlyWithItsEnd() {
+    commitEffects(acquireLease(BERTH, 0, 10));
+    assertConflict(0, 10, releaseWithEnd(0, 9));
+    assertConflict(20, 30, acquireLease(BERTH, 20, 30), releaseWithEnd(20, 31));
+
+    commitEffects(releaseWithEnd(0, 10), acquireLease(BERTH, 20, 30), releaseWithEnd(20, 30));
+
+    assertThat(participant.readResource(BERTH).getLeasesList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, BLOCKED", "20, BLOCKED", "30, INFEASIBLE"})
+  void blocksAReleaseWhoseEndDependsOnAReservedExtension(long end, CandidateStatus expected) {
+    commitEffects(acquireLease(BERTH, 0, 10));
+    castVote(releaseLease(BERTH, 0), acquireLease(BERTH, 0, 20));
+
+    assertThat(castVote(releaseWithEnd(0, end)).getStatus()).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesTheNewOperationsUnderVersion3() {
+    participant.rules = RulesVersion.V3;
+
+    assertThat(List.of(releaseWithEnd(0, 10)))
+        .map(effect -> cluster.reserveAttempt(1, cluster.createAttempt(effect)).getReleaseReason())
+        .containsOnly(ReleaseReason.INVALID_ATTEMPT);
+  }
+
+  private static Effect releaseWithEnd(long start, long end) {
+    return new Effect.ReleaseLease(BERTH, start, end, ((Effect.ReleaseLease) releaseLease(BERTH, start)).holder());
   }
 
   private void assertConflict(long expectedStart, long expectedEnd, Effect... effects) {

@@ -1,5 +1,6 @@
 package dev.fenceline.protocol;
 
+import org.jspecify.annotations.Nullable;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ResourceAnswer;
@@ -36,7 +37,7 @@ public final class InputRules {
   /** Describes why {@code effect}, if it is a release, can match no new lease. */
   public static Optional<String> describeRelease(Effect effect) {
     return effect instanceof Effect.ReleaseLease lease
-        ? describeLease(lease.resource(), lease.start(), lease.holder())
+        ? describeLease(lease.resource(), lease.start(), lease.holder()).or(() -> describeTime("end", lease.end().orElse(0)))
         : Optional.empty();
   }
 
@@ -112,6 +113,13 @@ public final class InputRules {
         throwIfPresent(error);
       }
     }
+  }
+
+  /** Names the feature of protocol version 4 that {@code effect} uses, or returns null. */
+  public static @Nullable String findVersion4Feature(Effect effect) {
+    return effect instanceof Effect.ReleaseLease release && release.end().isPresent()
+        ? "release_lease with an end"
+        : null;
   }
 
   private static boolean expectsStoredResource(List<Effect> branch, String resource) {

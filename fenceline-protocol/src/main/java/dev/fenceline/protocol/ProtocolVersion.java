@@ -52,6 +52,10 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  public boolean hasReplanningEffects() {
+    return isAtLeast(V4);
+  }
+
   public boolean isAtLeast(ProtocolVersion other) {
     return getNumber() >= other.getNumber();
   }

@@ -87,6 +87,20 @@ class ReplanningIT {
     }
   }
 
+  @Test
+  void keepsAnExtensionFromAStalePlanner() throws Exception {
+    String berth = remoteZone + "/extended";
+    Effect release = new Effect.ReleaseLease(berth, 100, 200, "vessel");
+    commitEffects("short", new Effect.AcquireLease(berth, 100, 200, "vessel"));
+    commitEffects("extension", release, new Effect.AcquireLease(berth, 100, 300, "vessel"));
+
+    JsonNode failure = gateway.postJson("/v1/decisions/commit", createCommit("stale", release), 200).at("/failures/0");
+
+    assertThat(failure.get("reason").asText()).isEqualTo("LEASE_NOT_HELD");
+    assertThat(failure.at("/conflicting_lease/end").asLong()).isEqualTo(300);
+    assertThat(parseEffects(lookUpEffects("extension").get("effects"))).startsWith(release);
+  }
+
   private JsonNode runDecisionCommand(String command, String name, String option) throws Exception {
     return runCommand(
             "decision", command, "--directory", root, "--home", home, "--name", name, option)

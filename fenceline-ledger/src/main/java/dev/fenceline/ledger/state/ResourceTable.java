@@ -166,17 +166,24 @@ public final class ResourceTable {
                   first, second, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
               ? null
               : "double booking of the window start=%d end=%d".formatted(first, second);
-      case EffectCursor.RELEASE_LEASE ->
-          resource.calendar.removeLease(
-                      first, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
-                  || resource.isPartial
-              ? null
-              : "holder=%s has no lease at start=%d"
-                  .formatted(Names.quote(cursor.getText()), first);
+      case EffectCursor.RELEASE_LEASE -> releaseLease(resource, cursor);
       case EffectCursor.POST_LEDGER_LINE -> postLine(resource, first, second);
       case EffectCursor.EXTERNAL_COMMAND -> null;
       default -> "expect_version has a version of its own";
     };
+  }
+
+  private static @Nullable String releaseLease(LedgerResource resource, EffectCursor cursor) {
+    long start = cursor.getFirstOperand();
+    long end = cursor.getSecondOperand();
+    if (cursor.hasExpectedEnd()
+        && resource.calendar.listLeases(start, start + 1, 1).stream().anyMatch(lease -> lease.getEnd() != end)) {
+      return "the lease at start=%d does not have end=%d".formatted(start, end);
+    }
+    return resource.calendar.removeLease(start, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
+            || resource.isPartial
+        ? null
+        : "holder=%s has no lease at start=%d".formatted(Names.quote(cursor.getText()), start);
   }
 
   private static @Nullable String postLine(LedgerResource resource, long amount, long minBalance) {

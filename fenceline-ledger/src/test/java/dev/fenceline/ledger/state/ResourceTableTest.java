@@ -47,6 +47,24 @@ final class ResourceTableTest {
   }
 
   @Test
+  void reportsAReleaseWithAnotherEnd() {
+    String name = "T01/quay/berth";
+    ResourceTable table = new ResourceTable(false);
+    List<String> violations = new ArrayList<>();
+    table.applyBranch(
+        createBranch(
+            List.of(
+                new Effect.AcquireLease(name, 0, 10, "vessel"),
+                new Effect.ReleaseLease(name, 0, 9, "vessel"),
+                new Effect.ReleaseLease(name, 0, 10, "vessel")),
+            1),
+        violations::add);
+
+    assertThat(violations).singleElement().asString().contains("does not have end=9");
+    assertThat(readResource(table, name).getLeasesList()).isEmpty();
+  }
+
+  @Test
   void boundsTheHeapOfIdleResources(@TempDir Path directory) {
     try (var resources = new ResourceMap(10_000, directory.resolve("spilled"))) {
       ResourceTable table = new ResourceTable(resources);

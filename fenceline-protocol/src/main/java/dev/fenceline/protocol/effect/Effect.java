@@ -1,5 +1,6 @@
 package dev.fenceline.protocol.effect;
 
+import java.util.OptionalLong;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 
@@ -13,18 +14,34 @@ public sealed interface Effect {
     public AcquireLease {
       Names.checkResource(resource);
       Names.checkText("holder", holder, 1, Limits.MAX_NAME_BYTES);
-      if (start >= end) {
-        throw new IllegalArgumentException(
-            "lease window is empty: start=%d is not less than end=%d".formatted(start, end));
-      }
+      checkWindow("lease", start, end);
     }
   }
 
-  /** Ends the lease that {@code holder} has from {@code start}. */
-  record ReleaseLease(String resource, long start, String holder) implements Effect {
+  /**
+   * Ends the lease that {@code holder} has from {@code start}.
+   *
+   * @param end if present, the release fails unless the lease has this end
+   */
+  record ReleaseLease(String resource, long start, OptionalLong end, String holder) implements Effect {
     public ReleaseLease {
       Names.checkResource(resource);
       Names.checkText("holder", holder, 1, Limits.MAX_NAME_BYTES);
+      if (end.isPresent()) {
+        checkWindow("lease", start, end.getAsLong());
+      }
+    }
+
+    public ReleaseLease(String resource, long start, String holder) {
+      this(resource, start, OptionalLong.empty(), holder);
+    }
+
+    public ReleaseLease(String resource, long start, long end, String holder) {
+      this(resource, start, OptionalLong.of(end), holder);
+    }
+
+    public ReleaseLease withoutEnd() {
+      return new ReleaseLease(resource, start, holder);
     }
   }
 
@@ -55,6 +72,13 @@ public sealed interface Effect {
       if (version < 0) {
         throw new IllegalArgumentException("version=" + version + " is negative");
       }
+    }
+  }
+
+  private static void checkWindow(String kind, long start, long end) {
+    if (start >= end) {
+      throw new IllegalArgumentException(
+          "%s window is empty: start=%d is not less than end=%d".formatted(kind, start, end));
     }
   }
 }

@@ -28,7 +28,7 @@ public final class EffectCursor {
   /** Operands: start, end. Text: holder. */
   public static final int ACQUIRE_LEASE = 1;
 
-  /** Operand: start. Text: holder. */
+  /** Operands: start, and the end if {@link #hasExpectedEnd}. Text: holder. */
   public static final int RELEASE_LEASE = 2;
 
   /** Operands: amount, minimum balance. Text: memo. */
@@ -41,7 +41,12 @@ public final class EffectCursor {
   public static final int EXPECT_VERSION = 5;
 
   /** A ledger line, and then the same line with the amount 1. */
-  static final int LINE_PAIR = 6;
+  public static final int LINE_PAIR = 6;
+
+  /** A {@link #RELEASE_LEASE} with an end. This and the later operations need rules version 4. */
+  static final int RELEASE_WITH_END = 7;
+
+  public static final int LAST_OPERATION = RELEASE_WITH_END;
 
   /** A part has at most one record for each effect of a branch. */
   public static final int MAX_EFFECT_COUNT = 2 * Limits.MAX_EFFECTS_PER_BRANCH;
@@ -66,10 +71,11 @@ public final class EffectCursor {
   private final byte[] part;
   private final int tableOffset;
   private final boolean isTableAscii;
-  private final boolean acceptsLinePairs;
+  private final int lastOperation;
   private int index = -1;
   private int recordCount;
   private boolean isPairStart;
+  private int storedOperation;
   private int endOffset;
   private int expandedByteCount;
   private int operation;
@@ -83,13 +89,13 @@ public final class EffectCursor {
   private long secondOperand;
 
   public EffectCursor(byte[] part) {
-    this(part, true);
+    this(part, LAST_OPERATION);
   }
 
-  /** Unless {@code acceptsLinePairs}, {@link #LINE_PAIR} is invalid, as under rules version 1. */
-  public EffectCursor(byte[] part, boolean acceptsLinePairs) {
+  /** An operation above {@code lastOperation} is invalid, as under earlier rules. */
+  public EffectCursor(byte[] part, int lastOperation) {
     this.part = part;
-    this.acceptsLinePairs = acceptsLinePairs;
+    this.lastOperation = lastOperation;
     int declaredOffset = part.length < Character.BYTES ? 0 : (char) CHARS.get(part, 0);
     boolean isValid =
         declaredOffset > Character.BYTES + HEADER_BYTES && declaredOffset < part.length;
@@ -119,7 +125,8 @@ public final class EffectCursor {
     require(tableOffset - endOffset > HEADER_BYTES, ReasonCode.EFFECT_TRUNCATED);
     long header = (long) LONGS.get(part, endOffset);
     operation = (int) header & 0xff;
-    if (operation == LINE_PAIR && acceptsLinePairs) {
+    storedOperation = operation;
+    if (operation == LINE_PAIR && lastOperation >= LINE_PAIR) {
       operation = POST_LEDGER_LINE;
       isPairStart = true;
     }
@@ -133,7 +140,7 @@ public final class EffectCursor {
     expandedByteCount += FIXED_BYTES + zoneLength + 1 + nameLength + textLength;
     require(expandedByteCount <= Limits.MAX_PART_BYTES, ReasonCode.EFFECT_BEYOND_SIZE_LIMIT);
     require(zoneLength > 0 && nameLength > 0, ReasonCode.EFFECT_NAME_EMPTY);
-    require(hasValidOperands(), ReasonCode.EFFECT_OPERAND_INVALID);
+    require(operation <= EXPECT_VERSION ? hasValidOperands() : readWindowOperation(), ReasonCode.EFFECT_OPERAND_INVALID);
     require(
         isTableAscii || UnsafeByteOperations.unsafeWrap(part, textOffset, textLength).isValidUtf8(),
         ReasonCode.EFFECT_TEXT_NOT_UTF8);
@@ -151,6 +158,11 @@ public final class EffectCursor {
   /** Returns whether the current effect is the first line of a {@link #LINE_PAIR}. */
   public boolean isPairStart() {
     return isPairStart;
+  }
+
+  /** Returns whether the current effect is a release that requires its lease's end. */
+  public boolean hasExpectedEnd() {
+    return storedOperation == RELEASE_WITH_END;
   }
 
   public int getOperation() {
@@ -256,6 +268,16 @@ public final class EffectCursor {
     int length = (char) CHARS.get(part, offset - Character.BYTES);
     require(offset + length <= part.length, ReasonCode.EFFECT_STRING_OUT_OF_BOUNDS);
     return length;
+  }
+
+  /** Completes the decoding of an operation of rules version 4, and returns whether it is valid. */
+  private boolean readWindowOperation() {
+    if (operation > lastOperation) {
+      return false;
+    }
+    secondOperand += firstOperand;
+    operation = RELEASE_LEASE;
+    return firstOperand < secondOperand && hasValidOperands();
   }
 
   private boolean hasValidOperands() {

@@ -1,5 +1,6 @@
 package dev.fenceline.protocol.json;
 
+import java.util.OptionalLong;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,9 +25,8 @@ import java.util.regex.Pattern;
  * IllegalArgumentException} that names the cause.
  */
 public final class EffectJson {
-  private static final List<String> ACQUIRE_FIELDS =
+  private static final List<String> LEASE_FIELDS =
       List.of("op", "resource", "start", "end", "holder");
-  private static final List<String> RELEASE_FIELDS = List.of("op", "resource", "start", "holder");
   private static final List<String> LEDGER_FIELDS =
       List.of("op", "resource", "amount", "min_balance", "memo");
   private static final List<String> COMMAND_FIELDS = List.of("op", "resource", "command");
@@ -103,6 +103,9 @@ public final class EffectJson {
     } else if (effect instanceof Effect.ReleaseLease lease) {
       startEffect(output, "release_lease", effect);
       output.writeNumberField("start", lease.start());
+      if (lease.end().isPresent()) {
+        output.writeNumberField("end", lease.end().getAsLong());
+      }
       output.writeStringField("holder", lease.holder());
     } else if (effect instanceof Effect.PostLedgerLine line) {
       startEffect(output, "post_ledger_line", effect);
@@ -159,14 +162,15 @@ public final class EffectJson {
     return switch (operation) {
       case "acquire_lease" ->
           new Effect.AcquireLease(
-              fields.checkNames(ACQUIRE_FIELDS).getText("resource"),
+              fields.checkNames(LEASE_FIELDS).getText("resource"),
               parseTime(fields, "start", allowsIsoTimes),
               parseTime(fields, "end", allowsIsoTimes),
               fields.getText("holder"));
       case "release_lease" ->
           new Effect.ReleaseLease(
-              fields.checkNames(RELEASE_FIELDS).getText("resource"),
+              fields.checkNames(LEASE_FIELDS).getText("resource"),
               parseTime(fields, "start", allowsIsoTimes),
+              fields.hasField("end") ? OptionalLong.of(parseTime(fields, "end", allowsIsoTimes)) : OptionalLong.empty(),
               fields.getText("holder"));
       case "post_ledger_line" ->
           new Effect.PostLedgerLine(

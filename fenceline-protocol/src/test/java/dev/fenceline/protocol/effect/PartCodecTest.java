@@ -42,6 +42,7 @@ class PartCodecTest {
                 new Effect.AcquireLease(
                     resource, Long.MIN_VALUE, Math.max(value, Long.MIN_VALUE + 1), "é"),
                 new Effect.ReleaseLease("a/b/c", value, "a/b"),
+                new Effect.ReleaseLease(resource, Long.MIN_VALUE, Math.max(value, Long.MIN_VALUE + 1), "é"),
                 new Effect.PostLedgerLine(resource, ~value, value, "m".repeat(shift * 16)),
                 new Effect.ExternalCommand("a/b/c", "é"),
                 new Effect.ExpectVersion(resource, value & Long.MAX_VALUE));
@@ -69,7 +70,7 @@ class PartCodecTest {
       assertThat((int) part[2])
           .isEqualTo(pairCount == 128 ? EffectCursor.POST_LEDGER_LINE : EffectCursor.LINE_PAIR);
       if (pairCount == 256) {
-        assertThatThrownBy(new EffectCursor(part, false)::advance)
+        assertThatThrownBy(new EffectCursor(part, EffectCursor.EXPECT_VERSION)::advance)
             .hasMessageContaining("invalid operation");
       }
     }

@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.workload;
 
+import java.util.OptionalLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.Branch;
 import dev.fenceline.protocol.AmbiguousNames;
@@ -83,8 +84,8 @@ final class TraceParser {
       case Effect.AcquireLease(String resource, long start, long end, String holder) ->
           new Effect.AcquireLease(
               mapName.apply(resource), start + offset, end + offset, mapName.apply(holder));
-      case Effect.ReleaseLease(String resource, long start, String holder) ->
-          new Effect.ReleaseLease(mapName.apply(resource), start + offset, mapName.apply(holder));
+      case Effect.ReleaseLease(String resource, long start, OptionalLong end, String holder) ->
+          new Effect.ReleaseLease(mapName.apply(resource), start + offset, end.isPresent() ? OptionalLong.of(end.getAsLong() + offset) : end, mapName.apply(holder));
       default -> effect;
     };
   }
@@ -108,7 +109,7 @@ final class TraceParser {
     long latestTime =
         switch (effect) {
           case Effect.AcquireLease lease -> lease.end();
-          case Effect.ReleaseLease lease -> lease.start();
+          case Effect.ReleaseLease lease -> lease.end().orElse(lease.start());
           default -> 0;
         };
     if (latestTime > MAX_LEASE_TIME) {

@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal.decision;
 
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.AmbiguousNames;
@@ -86,7 +87,12 @@ public final class BranchEncoder {
     byte[] partIndexes = new byte[branch.effects().size()];
     int effectIndex = 0;
     boolean hasAmbiguousCondition = false;
+    boolean isUpgradePending = !membership.getConfig().getProtocolVersion().hasReplanningEffects();
     for (Effect effect : branch.effects()) {
+      String feature = isUpgradePending ? InputRules.findVersion4Feature(effect) : null;
+      if (feature != null) {
+        throw FencelineException.createUpgradePending(feature, ProtocolVersion.V4);
+      }
       if (isNewInput) {
         InputRules.checkEffect(effect, branch.effects());
         hasAmbiguousCondition |=

@@ -59,6 +59,7 @@ final class ReleaseCheck {
                       .noneMatch(
                           lease ->
                               lease.start() == release.start()
+                                  && lease.end() == release.end().orElse(lease.end())
                                   && lease.holder().equals(release.holder()))) {
                 throw new FencelineException(
                     FencelineException.Code.INVALID_ARGUMENT, failure.formatMessage());

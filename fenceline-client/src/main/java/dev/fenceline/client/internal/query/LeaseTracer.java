@@ -105,8 +105,8 @@ final class LeaseTracer {
           lease.releasedBy = null;
           lease.restoredBy = entry.decision();
         }
-      } else {
-        TracedLease lease = leasesByRelease.get(effect);
+      } else if (effect instanceof Effect.ReleaseLease release) {
+        TracedLease lease = leasesByRelease.get(release.withoutEnd());
         if (lease != null
             && lease.releasedBy == null
             && !entry.decision().equals(lease.restoredBy)) {

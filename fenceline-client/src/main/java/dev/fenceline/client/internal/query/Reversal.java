@@ -49,7 +49,7 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
         var inverse =
             new Effect.AcquireLease(resource, lease.start(), releasedEnds.next(), lease.holder());
         // A lease that the branch both acquired and released needs no reversal.
-        if (!steps.removeIf(step -> step.effect().equals(lease))) {
+        if (!steps.removeIf(step -> step.effect().equals(lease.withoutEnd()))) {
           steps.add(new Step(inverse, version, origin));
         }
       } else if (effect instanceof Effect.PostLedgerLine line) {
