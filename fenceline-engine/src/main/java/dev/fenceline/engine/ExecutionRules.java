@@ -1,6 +1,5 @@
 package dev.fenceline.engine;
 
-import dev.fenceline.protocol.effect.EffectCursor;
 import static dev.fenceline.protocol.RulesVersion.V2;
 import static dev.fenceline.protocol.RulesVersion.V3;
 import static dev.fenceline.protocol.RulesVersion.V4;
@@ -9,6 +8,7 @@ import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.GroupConfig;
 
 /**

@@ -165,7 +165,10 @@ final class ResolvedEffect {
 
   /** Returns whether this effect acquires the lease that {@code release} names. */
   boolean acquiresLease(ResolvedEffect release) {
-    return isAcquire() && first == release.first && release.acceptsEnd(second) && hasSameText(release);
+    return isAcquire()
+        && first == release.first
+        && release.acceptsEnd(second)
+        && hasSameText(release);
   }
 
   private boolean acceptsEnd(long end) {

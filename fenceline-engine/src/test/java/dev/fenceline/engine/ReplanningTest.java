@@ -1,9 +1,5 @@
 package dev.fenceline.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.fenceline.protocol.wire.ReleaseReason;
-import java.util.List;
 import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,8 +11,12 @@ import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReleaseReason;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The berth is in group 1, and every home in group 0. */
 class ReplanningTest {
@@ -88,7 +88,8 @@ class ReplanningTest {
   }
 
   private static Effect releaseWithEnd(long start, long end) {
-    return new Effect.ReleaseLease(BERTH, start, end, ((Effect.ReleaseLease) releaseLease(BERTH, start)).holder());
+    return new Effect.ReleaseLease(
+        BERTH, start, end, ((Effect.ReleaseLease) releaseLease(BERTH, start)).holder());
   }
 
   private void assertConflict(long expectedStart, long expectedEnd, Effect... effects) {

@@ -61,7 +61,10 @@ final class SerialModel {
     } else if (effect instanceof Effect.ReleaseLease lease) {
       isFeasible =
           leases.removeIf(
-              held -> held.getStart() == lease.start() && held.getHolder().equals(lease.holder()) && held.getEnd() == lease.end().orElse(held.getEnd()));
+              held ->
+                  held.getStart() == lease.start()
+                      && held.getHolder().equals(lease.holder())
+                      && held.getEnd() == lease.end().orElse(held.getEnd()));
     } else if (effect instanceof Effect.PostLedgerLine line) {
       BigInteger sum =
           BigInteger.valueOf(state.getBalance()).add(BigInteger.valueOf(line.amount()));

@@ -1,12 +1,12 @@
 package dev.fenceline.protocol;
 
-import org.jspecify.annotations.Nullable;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names and times that a client refuses to write. Stored state can break these rules, so
@@ -37,7 +37,8 @@ public final class InputRules {
   /** Describes why {@code effect}, if it is a release, can match no new lease. */
   public static Optional<String> describeRelease(Effect effect) {
     return effect instanceof Effect.ReleaseLease lease
-        ? describeLease(lease.resource(), lease.start(), lease.holder()).or(() -> describeTime("end", lease.end().orElse(0)))
+        ? describeLease(lease.resource(), lease.start(), lease.holder())
+            .or(() -> describeTime("end", lease.end().orElse(0)))
         : Optional.empty();
   }
 

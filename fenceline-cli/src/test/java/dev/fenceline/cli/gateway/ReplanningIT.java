@@ -94,7 +94,10 @@ class ReplanningIT {
     commitEffects("short", new Effect.AcquireLease(berth, 100, 200, "vessel"));
     commitEffects("extension", release, new Effect.AcquireLease(berth, 100, 300, "vessel"));
 
-    JsonNode failure = gateway.postJson("/v1/decisions/commit", createCommit("stale", release), 200).at("/failures/0");
+    JsonNode failure =
+        gateway
+            .postJson("/v1/decisions/commit", createCommit("stale", release), 200)
+            .at("/failures/0");
 
     assertThat(failure.get("reason").asText()).isEqualTo("LEASE_NOT_HELD");
     assertThat(failure.at("/conflicting_lease/end").asLong()).isEqualTo(300);

@@ -177,10 +177,12 @@ public final class ResourceTable {
     long start = cursor.getFirstOperand();
     long end = cursor.getSecondOperand();
     if (cursor.hasExpectedEnd()
-        && resource.calendar.listLeases(start, start + 1, 1).stream().anyMatch(lease -> lease.getEnd() != end)) {
+        && resource.calendar.listLeases(start, start + 1, 1).stream()
+            .anyMatch(lease -> lease.getEnd() != end)) {
       return "the lease at start=%d does not have end=%d".formatted(start, end);
     }
-    return resource.calendar.removeLease(start, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
+    return resource.calendar.removeLease(
+                start, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
             || resource.isPartial
         ? null
         : "holder=%s has no lease at start=%d".formatted(Names.quote(cursor.getText()), start);

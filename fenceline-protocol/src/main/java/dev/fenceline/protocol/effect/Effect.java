@@ -1,8 +1,8 @@
 package dev.fenceline.protocol.effect;
 
-import java.util.OptionalLong;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
+import java.util.OptionalLong;
 
 /** One step of a branch. Constructors throw {@link IllegalArgumentException} on invalid values. */
 public sealed interface Effect {
@@ -23,7 +23,8 @@ public sealed interface Effect {
    *
    * @param end if present, the release fails unless the lease has this end
    */
-  record ReleaseLease(String resource, long start, OptionalLong end, String holder) implements Effect {
+  record ReleaseLease(String resource, long start, OptionalLong end, String holder)
+      implements Effect {
     public ReleaseLease {
       Names.checkResource(resource);
       Names.checkText("holder", holder, 1, Limits.MAX_NAME_BYTES);

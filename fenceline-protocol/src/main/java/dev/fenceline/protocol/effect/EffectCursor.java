@@ -140,7 +140,9 @@ public final class EffectCursor {
     expandedByteCount += FIXED_BYTES + zoneLength + 1 + nameLength + textLength;
     require(expandedByteCount <= Limits.MAX_PART_BYTES, ReasonCode.EFFECT_BEYOND_SIZE_LIMIT);
     require(zoneLength > 0 && nameLength > 0, ReasonCode.EFFECT_NAME_EMPTY);
-    require(operation <= EXPECT_VERSION ? hasValidOperands() : readWindowOperation(), ReasonCode.EFFECT_OPERAND_INVALID);
+    require(
+        operation <= EXPECT_VERSION ? hasValidOperands() : readWindowOperation(),
+        ReasonCode.EFFECT_OPERAND_INVALID);
     require(
         isTableAscii || UnsafeByteOperations.unsafeWrap(part, textOffset, textLength).isValidUtf8(),
         ReasonCode.EFFECT_TEXT_NOT_UTF8);

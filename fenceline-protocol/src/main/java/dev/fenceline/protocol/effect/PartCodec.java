@@ -94,7 +94,11 @@ public final class PartCodec {
     return switch (cursor.getOperation()) {
       case EffectCursor.ACQUIRE_LEASE ->
           new Effect.AcquireLease(resource, first, cursor.getSecondOperand(), cursor.getText());
-      case EffectCursor.RELEASE_LEASE -> cursor.hasExpectedEnd() ? new Effect.ReleaseLease(resource, first, cursor.getSecondOperand(), cursor.getText()) : new Effect.ReleaseLease(resource, first, cursor.getText());
+      case EffectCursor.RELEASE_LEASE ->
+          cursor.hasExpectedEnd()
+              ? new Effect.ReleaseLease(
+                  resource, first, cursor.getSecondOperand(), cursor.getText())
+              : new Effect.ReleaseLease(resource, first, cursor.getText());
       case EffectCursor.POST_LEDGER_LINE ->
           new Effect.PostLedgerLine(resource, first, cursor.getSecondOperand(), cursor.getText());
       case EffectCursor.EXTERNAL_COMMAND -> new Effect.ExternalCommand(resource, cursor.getText());

@@ -64,7 +64,8 @@ public final class PartWriter {
       second = lease.end() - lease.start();
       secondWidth = computeWidth(second);
     } else if (effect instanceof Effect.ReleaseLease lease) {
-      operation = lease.end().isPresent() ? EffectCursor.RELEASE_WITH_END : EffectCursor.RELEASE_LEASE;
+      operation =
+          lease.end().isPresent() ? EffectCursor.RELEASE_WITH_END : EffectCursor.RELEASE_LEASE;
       textOffset = findOrAddHolder(lease.holder());
       first = lease.start();
       second = lease.end().orElse(first) - first;

@@ -1,6 +1,5 @@
 package dev.fenceline.protocol.json;
 
-import java.util.OptionalLong;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,6 +16,7 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -170,7 +170,9 @@ public final class EffectJson {
           new Effect.ReleaseLease(
               fields.checkNames(LEASE_FIELDS).getText("resource"),
               parseTime(fields, "start", allowsIsoTimes),
-              fields.hasField("end") ? OptionalLong.of(parseTime(fields, "end", allowsIsoTimes)) : OptionalLong.empty(),
+              fields.hasField("end")
+                  ? OptionalLong.of(parseTime(fields, "end", allowsIsoTimes))
+                  : OptionalLong.empty(),
               fields.getText("holder"));
       case "post_ledger_line" ->
           new Effect.PostLedgerLine(

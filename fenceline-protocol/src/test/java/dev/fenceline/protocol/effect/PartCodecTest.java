@@ -42,7 +42,8 @@ class PartCodecTest {
                 new Effect.AcquireLease(
                     resource, Long.MIN_VALUE, Math.max(value, Long.MIN_VALUE + 1), "é"),
                 new Effect.ReleaseLease("a/b/c", value, "a/b"),
-                new Effect.ReleaseLease(resource, Long.MIN_VALUE, Math.max(value, Long.MIN_VALUE + 1), "é"),
+                new Effect.ReleaseLease(
+                    resource, Long.MIN_VALUE, Math.max(value, Long.MIN_VALUE + 1), "é"),
                 new Effect.PostLedgerLine(resource, ~value, value, "m".repeat(shift * 16)),
                 new Effect.ExternalCommand("a/b/c", "é"),
                 new Effect.ExpectVersion(resource, value & Long.MAX_VALUE));

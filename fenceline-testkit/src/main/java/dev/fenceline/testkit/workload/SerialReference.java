@@ -116,7 +116,9 @@ public final class SerialReference {
       }
       case Effect.ReleaseLease release -> {
         Effect.AcquireLease lease = resource.leases.get(release.start());
-        if (lease == null || !lease.holder().equals(release.holder()) || lease.end() != release.end().orElse(lease.end())) {
+        if (lease == null
+            || !lease.holder().equals(release.holder())
+            || lease.end() != release.end().orElse(lease.end())) {
           return false;
         }
         resource.leases.remove(lease.start());

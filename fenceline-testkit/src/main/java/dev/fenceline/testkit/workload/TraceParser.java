@@ -1,6 +1,5 @@
 package dev.fenceline.testkit.workload;
 
-import java.util.OptionalLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.Branch;
 import dev.fenceline.protocol.AmbiguousNames;
@@ -18,6 +17,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -85,7 +85,11 @@ final class TraceParser {
           new Effect.AcquireLease(
               mapName.apply(resource), start + offset, end + offset, mapName.apply(holder));
       case Effect.ReleaseLease(String resource, long start, OptionalLong end, String holder) ->
-          new Effect.ReleaseLease(mapName.apply(resource), start + offset, end.isPresent() ? OptionalLong.of(end.getAsLong() + offset) : end, mapName.apply(holder));
+          new Effect.ReleaseLease(
+              mapName.apply(resource),
+              start + offset,
+              end.isPresent() ? OptionalLong.of(end.getAsLong() + offset) : end,
+              mapName.apply(holder));
       default -> effect;
     };
   }

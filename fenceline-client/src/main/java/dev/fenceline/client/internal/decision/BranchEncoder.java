@@ -1,6 +1,5 @@
 package dev.fenceline.client.internal.decision;
 
-import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.AmbiguousNames;
@@ -8,6 +7,7 @@ import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.effect.Effect;

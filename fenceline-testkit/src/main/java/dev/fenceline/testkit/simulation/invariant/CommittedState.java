@@ -71,6 +71,10 @@ public final class CommittedState {
   private final Set<ByteString> releasedAttempts = new HashSet<>();
   private final Map<ReleaseReason, Integer> releaseCounts = new EnumMap<>(ReleaseReason.class);
   private final Set<List<Long>> epochs = new HashSet<>();
+
+  /** From before the switch to version 4, or imported. Their homes may promise no extension. */
+  private final Set<DecisionKey> outcomesWithoutLeaseEnd = new HashSet<>();
+
   private long blockCount;
 
   CommittedState(ClusterConfig config, Violations violations, RequestMonitor requests) {
@@ -381,10 +385,14 @@ public final class CommittedState {
   }
 
   private void checkLastLeaseEnd(Verdict verdict) {
-    Decided decided =
-        decisions.get(verdict.getDecision().toBuilder().setIsCompensation(false).build());
+    DecisionKey original = verdict.getDecision().toBuilder().setIsCompensation(false).build();
+    Decided decided = decisions.get(original);
+    if (verdict.hasOutcome() && !verdict.hasLastLeaseEnd()) {
+      outcomesWithoutLeaseEnd.add(verdict.getDecision());
+    }
     if (decided != null
         && verdict.hasLastLeaseEnd()
+        && !(verdict.getLastLeaseEnd() == 0 && outcomesWithoutLeaseEnd.contains(original))
         && verdict.getLastLeaseEnd() != RetentionPolicy.UNKNOWN_LEASE_END) {
       violations.check(
           // A home that counts the votes late retains the commit from that time on.

@@ -33,7 +33,9 @@ final class ResourceHistory {
               case Effect.AcquireLease lease -> acquireLease(nextLeases, lease);
               case Effect.ReleaseLease release -> {
                 Effect.AcquireLease lease = nextLeases.remove(release.start());
-                yield lease != null && lease.holder().equals(release.holder()) && lease.end() == release.end().orElse(lease.end());
+                yield lease != null
+                    && lease.holder().equals(release.holder())
+                    && lease.end() == release.end().orElse(lease.end());
               }
               case Effect.PostLedgerLine line -> {
                 long previous = nextBalance;
