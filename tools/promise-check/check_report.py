@@ -8,6 +8,7 @@ import decision_checks
 import resource_checks
 import restore_checks
 import retention_checks
+import snapshot_checks
 from reference_model import Json, find_group
 from run_record import RunRecord
 
@@ -31,11 +32,15 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P3 read_values": resource_checks.check_read_values,
     "P3 deliveries": resource_checks.check_deliveries,
     "P3 effect_streams": resource_checks.check_effect_streams,
+    "P3 snapshot_values": snapshot_checks.check_snapshot_values,
+    "P3 transfer_sums": snapshot_checks.check_transfer_sums,
+    "P3 snapshot_streams": snapshot_checks.check_snapshot_streams,
     "P3 lost_cursor": restore_checks.check_lost_cursor,
     "P3 command_states": decision_checks.check_command_states,
     "P4 commit_order": resource_checks.check_commit_order,
     "P4 feasibility": resource_checks.check_feasibility,
     "P4 read_freshness": resource_checks.check_read_freshness,
+    "P4 snapshot_freshness": snapshot_checks.check_snapshot_freshness,
     "P4 real_time_order": resource_checks.check_real_time_order,
     "P5 statuses": decision_checks.check_statuses,
     "P5 compensation_statuses": compensation_checks.check_compensation_statuses,
@@ -97,6 +102,8 @@ def count_coverage(record: RunRecord) -> Json:
         ),
         "deliveries": len(record.final_state["deliveries"]),
         "stream_events": len(record.select_calls("stream")),
+        "snapshots": len(snapshot_checks.list_snapshots(record)),
+        "snapshot_stream_events": len(record.select_calls("snapshot_stream")),
         "faults": dict(Counter(fault["kind"] for fault in record.faults)),
     }
 

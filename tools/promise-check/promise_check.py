@@ -26,6 +26,7 @@ from pruning_scenario import PRUNING_SETTINGS, PruningScenario
 from recording_client import LAUNCHER, CommandLineClient, Gateway, JsonLinesLog
 from restore_scenario import RESTORE_BEHAVIORS, RestoreScenario
 from run_record import load_record
+from snapshot_workload import SnapshotWorkload
 from workload import Step, Workload
 
 # By default only a client with hundreds of live decisions uses the relay and assigned hints.
@@ -53,7 +54,8 @@ class RecordingSession:
 
 
 def run_load(workload: Workload, wait_for_end: Callable[[], None], *extra_steps: Step) -> None:
-    workload.run_until(wait_for_end, [*FollowUpWorkload(workload).list_steps(), *extra_steps])
+    steps = [*FollowUpWorkload(workload).list_steps(), *extra_steps]
+    workload.run_until(wait_for_end, [*steps, *SnapshotWorkload(workload).list_steps()])
 
 
 @contextmanager

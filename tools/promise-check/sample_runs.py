@@ -138,6 +138,28 @@ class FollowUpRun(SampleRun):
         self.implicit_retry["response"] = call["response"]
 
 
+class SnapshotRun(SampleRun):
+    """Adds a snapshot between the credit and the debit, its stream, and one of two wallets."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.listed = {"resource": ACCOUNT, "version": 1, "balance": 10, "leases": []}
+        response = {"resources": [self.listed], "snapshot_timestamp": 16}
+        self.snapshot = build_call("snapshot", 16, response, selection={"prefix": "T01/"})
+        self.watched = self.deliveries[1:]
+        self.event = build_call(
+            "snapshot_stream", 30, {"branches": self.watched}, terminal="T01", cursor="0:2@16"
+        )
+        self.wallets = [
+            self.listed | {"resource": f"T01/quay-1/wallet-{amount}", "balance": amount}
+            for amount in (-5, 5)
+        ]
+        response = {"resources": self.wallets, "snapshot_timestamp": 40}
+        selection = {"resources": [wallet["resource"] for wallet in self.wallets]}
+        transfer = build_call("snapshot", 40, response, selection=selection)
+        self.calls += [self.snapshot, self.event, transfer]
+
+
 class PrunedRun(SampleRun):
     """Adds a history page, a commit and a stream after the default retention."""
 

@@ -14,6 +14,7 @@ from sample_runs import (
     PrunedRun,
     RestoredRun,
     SampleRun,
+    SnapshotRun,
     build_call,
     build_decision,
 )
@@ -102,6 +103,21 @@ FOLLOW_UP_ALTERATIONS: Alterations[FollowUpRun] = [
     ),
     ("P5 progress", lambda run: run.repeated.update(status=503, response={"retryable": True})),
 ]
+SNAPSHOT_ALTERATIONS: Alterations[SnapshotRun] = [
+    ("P3 snapshot_values", lambda run: run.listed.update(balance=6)),
+    ("P3 snapshot_values", lambda run: run.listed.update(version=2, balance=6)),
+    ("P3 snapshot_values", lambda run: run.snapshot["response"]["resources"].clear()),
+    ("P3 snapshot_values", lambda run: run.snapshot["response"]["resources"].append(run.listed)),
+    ("P3 transfer_sums", lambda run: run.wallets.pop()),
+    ("P3 snapshot_streams", lambda run: run.watched.insert(0, run.deliveries[0])),
+    ("P3 snapshot_streams", lambda run: run.listed.update(version=0)),
+    ("P3 snapshot_streams", lambda run: run.event.update(cursor="0:2")),
+    ("P4 snapshot_freshness", lambda run: run.snapshot.update(start_us=26, end_us=27)),
+    (
+        "P5 statuses",
+        lambda run: run.snapshot.update(status=410, response={"code": "SNAPSHOT_EXPIRED"}),
+    ),
+]
 PRUNED_ALTERATIONS: Alterations[PrunedRun] = [
     ("P2 retention", lambda run: run.refused_commit.update(start_us=80, end_us=85)),
     ("P2 retention", lambda run: run.pruned_page.update(start_us=80, end_us=85)),
@@ -154,6 +170,7 @@ class CheckTests(unittest.TestCase):
     def test_each_alteration_fails_its_check(self) -> None:
         self.assert_alterations_fail(SampleRun, ALTERATIONS)
         self.assert_alterations_fail(FollowUpRun, FOLLOW_UP_ALTERATIONS)
+        self.assert_alterations_fail(SnapshotRun, SNAPSHOT_ALTERATIONS)
         self.assert_alterations_fail(PrunedRun, PRUNED_ALTERATIONS)
         self.assert_alterations_fail(RestoredRun, RESTORED_ALTERATIONS)
 
@@ -203,6 +220,7 @@ class CheckTests(unittest.TestCase):
         alterations = [
             *ALTERATIONS,
             *FOLLOW_UP_ALTERATIONS,
+            *SNAPSHOT_ALTERATIONS,
             *PRUNED_ALTERATIONS,
             *RESTORED_ALTERATIONS,
         ]
