@@ -1,5 +1,6 @@
 package dev.fenceline.cli;
 
+import dev.fenceline.cli.decision.LeaseCommand;
 import dev.fenceline.cli.audit.AuditCommand;
 import dev.fenceline.cli.bench.BenchCommand;
 import dev.fenceline.cli.bench.BenchmarkCommand;
@@ -49,6 +50,7 @@ final class Subcommands {
     // Decisions and resources.
     classes.add(DecisionCommand.class);
     classes.add(ResourceCommand.class);
+    classes.add(LeaseCommand.class);
     classes.add(GatewayCommand.class);
 
     // The external service and verification.

@@ -1,5 +1,6 @@
 package dev.fenceline.gateway;
 
+import dev.fenceline.gateway.api.SnapshotRoutes;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
@@ -81,6 +82,7 @@ public final class Gateway implements AutoCloseable {
             directory, node.getEnvironment(), client, branchLog, decisionRoutes::listLiveBranchIds);
     statusRoutes.addRoutes(router);
     new ResourceRoutes(client).addRoutes(router);
+    new SnapshotRoutes(client).addRoutes(router);
     effectRoutes.addRoutes(router);
     new MonitoringRoutes(client.getOperations(), registry).addRoutes(router);
     addDocument("/openapi.json", "application/json", readOpenApi());

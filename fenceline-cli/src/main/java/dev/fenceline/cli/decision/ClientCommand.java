@@ -58,8 +58,10 @@ abstract class ClientCommand implements Callable<Integer> {
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     } catch (CompletionException exception) {
-      if (exception.getCause() instanceof FencelineException cause
-          && cause.getCode() == FencelineException.Code.INVALID_ARGUMENT) {
+      Throwable cause = exception.getCause();
+      if (cause instanceof IllegalArgumentException
+          || (cause instanceof FencelineException refusal
+              && refusal.getCode() == FencelineException.Code.INVALID_ARGUMENT)) {
         throw new ParameterException(spec.commandLine(), cause.getMessage(), exception);
       }
       throw exception;

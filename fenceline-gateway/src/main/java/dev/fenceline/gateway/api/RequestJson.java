@@ -93,6 +93,14 @@ public final class RequestJson {
         fields.hasField("to") ? EffectJson.parseIsoTime(fields, "to") : Long.MAX_VALUE);
   }
 
+  static TimeWindow parseBoundedWindow(JsonFields fields) {
+    return new TimeWindow(EffectJson.parseIsoTime(fields, "from"), EffectJson.parseIsoTime(fields, "to"));
+  }
+
+  static Duration parseMinimumLength(JsonFields fields) {
+    return Duration.ofSeconds(parseBoundedLong(fields, "min_seconds", 1, 1, Long.MAX_VALUE));
+  }
+
   public static long parseBoundedLong(
       JsonFields fields, String name, long defaultValue, long minimum, long maximum) {
     long value = fields.getLong(name, defaultValue);

@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The routes under {@code /v1/resources}. */
+/** The routes that read one resource. */
 public final class ResourceRoutes {
   private static final String RESOURCE_PATH = "/v1/resources/{terminal}/{zone}/{name}";
   private static final int DEFAULT_HISTORY_LIMIT = 100;
@@ -40,7 +40,7 @@ public final class ResourceRoutes {
 
   private Router.Handler limitReads(Router.Handler handler) {
     return request -> {
-      int group = findGroup(request);
+      int group = findGroup(client, getResource(request));
       readPermits.acquire(group);
       return CompletableFuture.completedFuture(request)
           .thenCompose(handler::handleRequest)
@@ -73,11 +73,8 @@ public final class ResourceRoutes {
         request
             .parseQuery("min_seconds", "limit")
             .checkNames(List.of("from", "to", "min_seconds", "limit"));
-    var window =
-        new TimeWindow(
-            EffectJson.parseIsoTime(query, "from"), EffectJson.parseIsoTime(query, "to"));
-    Duration minimumLength =
-        Duration.ofSeconds(parseBoundedLong(query, "min_seconds", 1, 1, Long.MAX_VALUE));
+    TimeWindow window = RequestJson.parseBoundedWindow(query);
+    Duration minimumLength = RequestJson.parseMinimumLength(query);
     int limit =
         (int)
             parseBoundedLong(
@@ -88,9 +85,9 @@ public final class ResourceRoutes {
   }
 
   /** The client reports an invalid name, with its cause. */
-  private int findGroup(Request request) {
+  static int findGroup(FencelineClient client, String zoneOrResource) {
     try {
-      return client.getConfig().getGroup(getResource(request));
+      return client.getConfig().getGroup(zoneOrResource);
     } catch (IllegalArgumentException exception) {
       return Permits.NO_GROUP;
     }

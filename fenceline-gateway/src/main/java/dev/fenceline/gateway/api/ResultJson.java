@@ -1,5 +1,7 @@
 package dev.fenceline.gateway.api;
 
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.TimeWindow;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -139,11 +141,24 @@ public final class ResultJson {
     return startResource(page.resource())
         .put("has_more", page.hasMore())
         .put("next_from", page.hasMore() ? page.nextStart().getAsLong() : null)
-        .set(
-            "windows",
-            formatList(
-                page.windows(),
-                window -> createObject().put("start", window.start()).put("end", window.end())));
+        .set("windows", formatList(page.windows(), ResultJson::formatWindow));
+  }
+
+  static ObjectNode formatFreeWindows(ReadSnapshot.FreeWindows gaps) {
+    return startResource(gaps.resource())
+        .put("version", gaps.version())
+        .set("windows", formatList(gaps.windows(), ResultJson::formatWindow));
+  }
+
+  static ObjectNode formatHeldLease(ReadSnapshot.HeldLease lease) {
+    return startResource(lease.resource())
+        .put("start", lease.start())
+        .put("end", lease.end())
+        .put("holder", lease.holder());
+  }
+
+  private static ObjectNode formatWindow(TimeWindow window) {
+    return createObject().put("start", window.start()).put("end", window.end());
   }
 
   static ObjectNode formatCommandAnswer(CommandAnswer answer) {
@@ -227,7 +242,7 @@ public final class ResultJson {
         .put("is_compensation", decision.isCompensation());
   }
 
-  private static <T> ArrayNode formatList(List<T> elements, Function<T, JsonNode> formatter) {
+  static <T> ArrayNode formatList(List<T> elements, Function<T, JsonNode> formatter) {
     ArrayNode array = Json.MAPPER.createArrayNode();
     elements.forEach(element -> array.add(formatter.apply(element)));
     return array;

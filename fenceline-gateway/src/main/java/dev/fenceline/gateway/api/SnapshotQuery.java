@@ -1,0 +1,77 @@
+package dev.fenceline.gateway.api;
+
+import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.fenceline.client.FencelineClient;
+import java.util.function.Function;
+import dev.fenceline.protocol.json.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.client.PageRequest;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.SnapshotPage;
+import dev.fenceline.client.TimeWindow;
+/**
+ * One kind of query of a snapshot and its JSON form, for the gateway and the command line.
+ *
+ * @param listName the field that holds the items
+ */
+public record SnapshotQuery<T>(
+    String listName,
+    BiFunction<ReadSnapshot, PageRequest, CompletableFuture<SnapshotPage<T>>> pageReader,
+    Function<T, JsonNode> itemFormatter) {
+
+  /** A page, and the cursor of its snapshot. */
+  public record Result<T>(SnapshotCursor cursor, SnapshotPage<T> page) {}
+
+  public static SnapshotQuery<ResourceState> ofResources(TimeWindow window) {
+    return new SnapshotQuery<>(
+        "resources",
+        (snapshot, page) -> snapshot.listResources(window, page),
+        ResultJson::formatResource);
+  }
+
+  public static SnapshotQuery<ReadSnapshot.FreeWindows> ofFreeWindows(
+      TimeWindow window, Duration minimumLength) {
+    return new SnapshotQuery<>(
+        "resources",
+        (snapshot, page) -> snapshot.findFreeWindows(window, minimumLength, page),
+        ResultJson::formatFreeWindows);
+  }
+
+  public static SnapshotQuery<ReadSnapshot.HeldLease> ofLeases(String holder, TimeWindow window) {
+    return new SnapshotQuery<>(
+        "leases",
+        (snapshot, page) -> snapshot.listLeasesByHolder(holder, window, page),
+        ResultJson::formatHeldLease);
+  }
+
+  /** Reads the first page of a new snapshot, or the page of the request's token. */
+  public CompletableFuture<Result<T>> readPage(
+      FencelineClient client, ResourceSelection selection, PageRequest request) {
+    return request
+        .token()
+        .map(token -> client.resumeReadSnapshot(selection, token))
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> client.openReadSnapshot(selection))
+        .thenCompose(
+            snapshot ->
+                pageReader
+                    .apply(snapshot, request)
+                    .thenApply(page -> new Result<>(snapshot.getCursor(), page)));
+  }
+
+  public ObjectNode formatResult(Result<T> result) {
+    ObjectNode json =
+        Json.MAPPER
+            .createObjectNode()
+            .put("snapshot_timestamp", result.cursor().timestamp())
+            .put("cursor", result.cursor().toString())
+            .put("next_page_token", result.page().nextPageToken().orElse(null));
+    return json.set(listName, ResultJson.formatList(result.page().items(), itemFormatter));
+  }
+}
