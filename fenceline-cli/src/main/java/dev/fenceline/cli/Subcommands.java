@@ -1,6 +1,5 @@
 package dev.fenceline.cli;
 
-import dev.fenceline.cli.decision.LeaseCommand;
 import dev.fenceline.cli.audit.AuditCommand;
 import dev.fenceline.cli.bench.BenchCommand;
 import dev.fenceline.cli.bench.BenchmarkCommand;
@@ -8,6 +7,7 @@ import dev.fenceline.cli.bench.DemoCommand;
 import dev.fenceline.cli.cluster.ClusterCommand;
 import dev.fenceline.cli.decision.DecisionCommand;
 import dev.fenceline.cli.decision.GroupCommand;
+import dev.fenceline.cli.decision.LeaseCommand;
 import dev.fenceline.cli.decision.ResourceCommand;
 import dev.fenceline.cli.ledger.ExternalServiceCommand;
 import dev.fenceline.cli.ledger.LedgerCommand;

@@ -1,12 +1,12 @@
 package dev.fenceline.gateway;
 
-import dev.fenceline.gateway.api.SnapshotRoutes;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.gateway.api.DecisionRoutes;
 import dev.fenceline.gateway.api.ResourceRoutes;
+import dev.fenceline.gateway.api.SnapshotRoutes;
 import dev.fenceline.gateway.effects.EffectRoutes;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Problem;

@@ -1,16 +1,16 @@
 package dev.fenceline.cli.decision;
 
-import java.util.ArrayList;
-import dev.fenceline.client.FencelineClient;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
+import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.PageRequest;
 import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.SnapshotPage;
 import dev.fenceline.gateway.api.SnapshotQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A command that prints a query of one snapshot: all of it, or one page. */

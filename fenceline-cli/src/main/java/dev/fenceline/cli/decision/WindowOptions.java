@@ -1,7 +1,7 @@
 package dev.fenceline.cli.decision;
 
-import org.jspecify.annotations.Nullable;
 import dev.fenceline.client.TimeWindow;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that select leases by time. */

@@ -1,40 +1,40 @@
 package dev.fenceline.cli.gateway;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.fenceline.client.Branch;
-import java.util.concurrent.CompletableFuture;
-import dev.fenceline.client.DecisionId;
-import java.time.Duration;
-import dev.fenceline.client.delivery.EffectConsumer;
-import dev.fenceline.client.FencelineClient;
-import java.util.stream.IntStream;
-import dev.fenceline.protocol.json.Json;
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.json.Json;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.fenceline.protocol.Principal;
-import dev.fenceline.client.ResourceSelection;
-import dev.fenceline.client.delivery.SnapshotCursor;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.fenceline.cli.CommandResult.runCommand;
-
-import dev.fenceline.cli.cluster.LocalCluster;
-import dev.fenceline.client.Outcome;
-import dev.fenceline.protocol.effect.Effect;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Snapshots through the gateway, the command line and a watch, on 2 groups of real processes. */
@@ -82,7 +82,8 @@ class SnapshotIT {
     JsonNode first = gateway.getJson(path);
     String last = getCrane(CRANE_COUNT - 1);
     commitEffects(List.of(new Effect.AcquireLease(last, 9_000, 9_001, "later")));
-    JsonNode second = gateway.getJson(path + "&page_token=" + first.get("next_page_token").asText());
+    JsonNode second =
+        gateway.getJson(path + "&page_token=" + first.get("next_page_token").asText());
     commitEffects(List.of(new Effect.ReleaseLease(last, 9_000, "later")));
 
     assertThat(first.get("resources")).hasSize(700);
@@ -210,7 +211,8 @@ class SnapshotIT {
   }
 
   private void commitEffects(List<Effect> effects) {
-    DecisionId id = client.createDecisionId("T01/quay-1", "call-" + decisionCount.incrementAndGet());
+    DecisionId id =
+        client.createDecisionId("T01/quay-1", "call-" + decisionCount.incrementAndGet());
     assertThat(client.commit(id, List.of(new Branch(effects)), Duration.ofSeconds(60)).join())
         .isInstanceOf(Outcome.Committed.class);
   }

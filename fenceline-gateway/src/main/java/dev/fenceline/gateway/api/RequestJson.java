@@ -94,7 +94,8 @@ public final class RequestJson {
   }
 
   static TimeWindow parseBoundedWindow(JsonFields fields) {
-    return new TimeWindow(EffectJson.parseIsoTime(fields, "from"), EffectJson.parseIsoTime(fields, "to"));
+    return new TimeWindow(
+        EffectJson.parseIsoTime(fields, "from"), EffectJson.parseIsoTime(fields, "to"));
   }
 
   static Duration parseMinimumLength(JsonFields fields) {

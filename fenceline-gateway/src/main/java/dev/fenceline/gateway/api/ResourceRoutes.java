@@ -10,7 +10,6 @@ import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
 import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.JsonFields;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.fenceline.gateway.api;
 
-import dev.fenceline.client.ReadSnapshot;
-import dev.fenceline.client.TimeWindow;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,8 +14,10 @@ import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.Speculation;
+import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.json.EffectJson;

@@ -1,20 +1,21 @@
 package dev.fenceline.gateway.api;
 
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.fenceline.client.FencelineClient;
-import java.util.function.Function;
-import dev.fenceline.protocol.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.PageRequest;
 import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.ResourceState;
-import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.SnapshotPage;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.protocol.json.Json;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
 /**
  * One kind of query of a snapshot and its JSON form, for the gateway and the command line.
  *

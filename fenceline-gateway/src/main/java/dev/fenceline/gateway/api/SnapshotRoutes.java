@@ -1,21 +1,21 @@
 package dev.fenceline.gateway.api;
 
-import java.util.concurrent.CompletableFuture;
-import dev.fenceline.client.FencelineClient;
-import dev.fenceline.protocol.json.JsonFields;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Optional;
-import dev.fenceline.client.PageRequest;
-import dev.fenceline.client.internal.call.Permits;
-import dev.fenceline.client.ResourceSelection;
-import dev.fenceline.gateway.http.Response;
-import dev.fenceline.gateway.http.ResponseFormatter;
-import java.util.stream.Stream;
 import static dev.fenceline.gateway.api.RequestJson.parseBoundedLong;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.PageRequest;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.internal.call.Permits;
 import dev.fenceline.gateway.http.Request;
+import dev.fenceline.gateway.http.Response;
+import dev.fenceline.gateway.http.ResponseFormatter;
 import dev.fenceline.gateway.http.Router;
+import dev.fenceline.protocol.json.JsonFields;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The routes that read many resources at one timestamp. See docs/queries.md. */
 public final class SnapshotRoutes {
@@ -25,7 +25,8 @@ public final class SnapshotRoutes {
   private static final List<String> COMMON_NAMES = List.of("from", "to", "limit", "page_token");
 
   private final FencelineClient client;
-  private final Permits permits = new Permits("concurrent snapshot queries", MAX_CONCURRENT_QUERIES);
+  private final Permits permits =
+      new Permits("concurrent snapshot queries", MAX_CONCURRENT_QUERIES);
 
   public SnapshotRoutes(FencelineClient client) {
     this.client = client;
@@ -59,7 +60,8 @@ public final class SnapshotRoutes {
   private static Parameters parseBody(Request request, String... otherNames) {
     JsonFields fields = checkNames(request.parseBody(), otherNames);
     return new Parameters(
-        fields, ResourceSelection.ofResources(fields.getList("resources", SnapshotRoutes::parseName)));
+        fields,
+        ResourceSelection.ofResources(fields.getList("resources", SnapshotRoutes::parseName)));
   }
 
   private static JsonFields checkNames(JsonFields fields, String... otherNames) {
@@ -97,7 +99,8 @@ public final class SnapshotRoutes {
     JsonFields fields = parameters.fields();
     var page =
         new PageRequest(
-            (int) parseBoundedLong(fields, "limit", PageRequest.MAX_LIMIT, 1, PageRequest.MAX_LIMIT),
+            (int)
+                parseBoundedLong(fields, "limit", PageRequest.MAX_LIMIT, 1, PageRequest.MAX_LIMIT),
             Optional.of(fields.getText("page_token", "")).filter(token -> !token.isEmpty()));
     int group = findFirstGroup(parameters.selection());
     permits.acquire(group);

@@ -1,10 +1,11 @@
 package dev.fenceline.gateway.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
-import com.fasterxml.jackson.databind.JsonNode;
+
 /** Formats large responses on a thread of their own, so that they delay no other request. */
 public final class ResponseFormatter {
   private static final Executor EXECUTOR =

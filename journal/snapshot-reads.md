@@ -1,0 +1,40 @@
+# Snapshot reads
+
+## The problem
+
+A planner read resources one at a time. Showing 5,000 took 5,000 calls, and only if it knew their names. A sum over accounts in two groups was wrong under load,
+since no two reads were at one instant. A quorum read of a whole page does not help: with one hot resource on it, 5 replicas rarely match, and the page enters the log.
+
+## The timestamp
+
+A page at a fixed timestamp is the same on every honest replica in every block, so 3 matching answers suffice. `models/snapshot_time.pml` (730,141 states) checks how the timestamp is chosen.
+Each step has a variant without it that fails:
+
+| step left out | violation |
+| --- | --- |
+| The barrier before the clock is read | A returned commit whose home has a faster clock is above the timestamp. |
+| The timestamp proof | An idle group with a slower clock later commits below the timestamp. |
+| The barrier of a page | One group shows a transfer that the other still holds as a reservation. |
+| Taking the cursor from the first round | A commit above the timestamp precedes the cursor, and the watch misses it. |
+
+## Rewinding a resource
+
+| option | commit path | a page's work | a snapshot ends |
+| --- | --- | --- | --- |
+| A 4 MiB buffer of the latest `Applied` results: the first design, not built | one append for each commit | Parse every buffered result above the timestamp, for each page, since nothing indexes it by resource. | after 4 MiB of commits on any resource, and at each rollback or restart |
+| The resource's history and the outbox: built | one append when a resource gets its first version | Read only the versions of the page's resources. | when one page's own later commits exceed `scan_undo_bytes` |
+
+The engine already maps each version of a resource to its `Applied` result, for `readHistory`. No effect above the timestamp precedes the cursor's block, so a resource whose last
+version is in an earlier block needs no work, and one comparison shows that. The outbox keeps about a second of blocks in memory, which makes it the buffer that the first design
+would have added. Older ones cost a read of the whole block, so the limit counts those bytes.
+
+Versions are read forward, and the first effect on a lease start shows what was there before. So the work can pause after any version while blocks execute.
+
+## Other choices
+
+- **A scan is its own frame, not a `Query`.** It cannot be ordered by mistake, and the 4 KiB limit on `read` stays as it is under version 3.
+- **A replica that has not reached the timestamp refuses at once,** and does not wait. 3 honest replicas have executed the certified block, so a page fails only after 5 refusals. A token with a forged
+  timestamp then gets a quick error and holds no memory. After 2 s, 3 refusals suffice, so that a client still gets the cause while replicas are down.
+- **Tokens hold all state,** with a checksum and no signature. Replicas check grants and the timestamp, so a forged token can mislead only its sender, and any gateway can continue a listing.
+- **Any restore ends a watch.** A commit of the snapshot can be applied after the cursor's block, so a restore that keeps that block can still lose it.
+- **`ResourceListing` walked the whole cache** for each page of a state copy. It now keeps the names that the store lacks, and sorts them when a listing needs them.
