@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
@@ -173,6 +174,15 @@ final class Authorizer {
           ReasonCode.RESOURCE_IN_OTHER_GROUP, name, resourceGroup, group);
     }
     return Objects.requireNonNull(terminalIndexes.get(Names.getTerminal(name)));
+  }
+
+  /** Parses an attempt with the replicated configuration, which has every added terminal. */
+  ParsedAttempt parseAttempt(ByteString attempt) throws RefusalException {
+    try {
+      return ParsedAttempt.parseAttempt(config, attempt);
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
   }
 
   /** Validates a decision key and returns its home group. */

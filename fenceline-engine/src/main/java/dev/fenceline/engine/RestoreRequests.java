@@ -254,13 +254,7 @@ final class RestoreRequests {
 
   private ByteString resolveAttempt(Principal sender, ByteString attempt) throws RefusalException {
     state.restores.checkNotSuspended();
-    ParsedAttempt parsed;
-    try {
-      parsed = ParsedAttempt.parseAttempt(state.config, attempt);
-    } catch (IllegalArgumentException exception) {
-      throw new RefusalException(exception);
-    }
-    return resolver.resolveAttempt(sender, parsed);
+    return resolver.resolveAttempt(sender, state.authorizer.parseAttempt(attempt));
   }
 
   private void settleAttempt(AttemptSettlement settlement) throws RefusalException {

@@ -5,6 +5,8 @@ import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
@@ -48,6 +50,21 @@ class RecoveryPlanTest extends RecoveryTestBase {
     planner.resolveReservations();
     assertThat(readOutcome(run).getKind()).isEqualTo(OutcomeKind.OUTCOME_KIND_UNSPECIFIED);
     assertThat(List.of(0, 1, 2)).map(this::readBalance).containsOnly(0L);
+  }
+
+  @Test
+  void resolvesAnAttemptOfATerminalThatWasAddedSinceTheGroupStarted() throws IOException {
+    Attempt.Builder attempt =
+        planner.commitEffects(1, true, createLine(0), createLine(1)).attempt.attempt().toBuilder();
+    attempt.getDecisionBuilder().setHome("T02/quay");
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change.getTerminalBuilder().setName("T02").addGroups(1).addCoordinators(0);
+    cluster.publishChange(change, 0);
+    cluster.awaitMembership(1);
+    RestoreRequest.Builder step = RestoreRequest.newBuilder();
+    step.getResolveAttemptBuilder().setAttempt(attempt.build().toByteString());
+
+    assertThat(cluster.submitStep(1, step.build())).isCompleted();
   }
 
   @Test
