@@ -63,8 +63,13 @@ public final class ReceiptFile {
 
   /** Returns whether the saved receipts lead from {@code receipt} to a pinned one. */
   public boolean linksToPin(ByteString receipt) throws IOException {
+    return linksHashToPin(Digests.computeDigest(Digests.Domain.RECEIPT, receipt));
+  }
+
+  /** Like {@link #linksToPin}, for the hash of a receipt. */
+  public boolean linksHashToPin(ByteString receiptHash) throws IOException {
     return linksHashes(
-        Digests.computeDigest(Digests.Domain.RECEIPT, receipt),
+        receiptHash,
         directory.getConfig().log().collectPinnedHashes(group));
   }
 

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.stream.InvalidPageException;
@@ -95,7 +96,7 @@ final class LedgerHistory {
             throw new IOException(
                 "its block with sequence="
                     + sequence
-                    + " is from an expired key set, and leads to no pin");
+                    + " is from an expired key set, and leads to no pin. Copy the receipts directory in which the keys were replaced");
           }
         };
     readRecord(group, restore, checkLink, visitor);
@@ -178,7 +179,7 @@ final class LedgerHistory {
   }
 
   /** Reads the record once in advance, if the group has an expired key set. */
-  private LinkedReceipts collectLinkedReceipts(int group, Restore restore) {
+  private LinkedReceipts collectLinkedReceipts(int group, Restore restore) throws IOException {
     MembershipLog log = verifier.getConfig().log();
     Set<ByteString> pinnedHashes = log.collectPinnedHashes(group);
     var linked = new LinkedReceipts();
@@ -193,6 +194,11 @@ final class LedgerHistory {
       } catch (IOException _) {
         // The second read fails at the same block, or at the first one that is not linked.
       }
+    }
+    // The record of a shard that was down ends before the pin.
+    Optional<ByteString> unlinkedHead = linked.findUnlinkedHead();
+    if (unlinkedHead.isPresent() && access.linksToPin(group, unlinkedHead.get())) {
+      linked.linkHead();
     }
     return linked;
   }

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.wire.Receipt;
 import java.util.ArrayList;
@@ -29,6 +30,16 @@ final class LinkedReceipts {
     if (isPinned || !isExpired) {
       linkedCount = hashes.size();
     }
+  }
+
+  /** Returns the hash of the last receipt, if that is not linked. */
+  Optional<ByteString> findUnlinkedHead() {
+    return linkedCount < hashes.size() ? Optional.of(hashes.getLast()) : Optional.empty();
+  }
+
+  /** Links all receipts, once other receipts lead from the last one to a pin. */
+  void linkHead() {
+    linkedCount = hashes.size();
   }
 
   boolean isLinked(long sequence, ByteString hash) {

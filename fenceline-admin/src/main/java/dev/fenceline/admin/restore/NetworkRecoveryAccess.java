@@ -1,5 +1,7 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.admin.receipt.ReceiptFile;
+import com.google.protobuf.ByteString;
 import dev.fenceline.admin.GroupStatuses;
 import dev.fenceline.admin.membership.RestorePublisher;
 import dev.fenceline.admin.receipt.LinkedCertificates;
@@ -93,6 +95,11 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
         .findFirst()
         .map(first -> verifier.withOlderPinCheck(olderPins.createRecordCheck(first.receipt())))
         .orElse(verifier);
+  }
+
+  @Override
+  public boolean linksToPin(int group, ByteString receiptHash) throws IOException {
+    return new ReceiptFile(directory.withConfig(verifier.getConfig()), group).linksHashToPin(receiptHash);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -25,6 +26,13 @@ public interface RecoveryAccess {
 
   /** Returns a verifier with the operator's keyring. */
   CertificateVerifier getVerifier();
+
+  /** Returns whether the operator's saved receipts lead from {@code receiptHash} to a pin. */
+  default boolean linksToPin(int group, ByteString receiptHash) throws IOException {
+    return false;
+  }
+
+
 
   /**
    * Returns the verifier for the external service's record of the suspended group of {@code head}.

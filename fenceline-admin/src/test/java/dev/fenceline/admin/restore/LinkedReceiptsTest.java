@@ -25,6 +25,18 @@ class LinkedReceiptsTest {
   }
 
   @Test
+  void linksTheAncestorsOfAHeadThatSavedReceiptsLink() {
+    addExpiredReceipt(2, false);
+    addExpiredReceipt(3, false);
+    assertThat(receipts.findUnlinkedHead()).contains(createHash(3));
+
+    receipts.linkHead();
+
+    assertThat(listLinkedSequences()).containsExactly(2L, 3L);
+    assertThat(receipts.findUnlinkedHead()).isEmpty();
+  }
+
+  @Test
   void linksNothingAcrossAGap() {
     addExpiredReceipt(1, false);
     receipts.addReceipt(createReceipt(3), createHash(3), false, false);
