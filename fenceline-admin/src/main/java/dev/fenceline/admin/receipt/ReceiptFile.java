@@ -68,9 +68,7 @@ public final class ReceiptFile {
 
   /** Like {@link #linksToPin}, for the hash of a receipt. */
   public boolean linksHashToPin(ByteString receiptHash) throws IOException {
-    return linksHashes(
-        receiptHash,
-        directory.getConfig().log().collectPinnedHashes(group));
+    return linksHashes(receiptHash, directory.getConfig().log().collectPinnedHashes(group));
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.fenceline.admin.restore;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.stream.InvalidPageException;
@@ -22,6 +21,7 @@ import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.protocol.wire.StreamPage;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package dev.fenceline.admin.restore;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.wire.Receipt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The hashes of consecutive receipts of expired key sets. Such a receipt is linked, and so genuine,

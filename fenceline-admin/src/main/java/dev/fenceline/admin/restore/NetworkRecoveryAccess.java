@@ -1,11 +1,11 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.admin.receipt.ReceiptFile;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.GroupStatuses;
 import dev.fenceline.admin.membership.RestorePublisher;
 import dev.fenceline.admin.receipt.LinkedCertificates;
 import dev.fenceline.admin.receipt.OlderPins;
+import dev.fenceline.admin.receipt.ReceiptFile;
 import dev.fenceline.admin.upgrade.MemberVersions;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
@@ -99,7 +99,8 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
 
   @Override
   public boolean linksToPin(int group, ByteString receiptHash) throws IOException {
-    return new ReceiptFile(directory.withConfig(verifier.getConfig()), group).linksHashToPin(receiptHash);
+    return new ReceiptFile(directory.withConfig(verifier.getConfig()), group)
+        .linksHashToPin(receiptHash);
   }
 
   @Override

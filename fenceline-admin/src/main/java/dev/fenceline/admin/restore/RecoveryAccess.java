@@ -32,8 +32,6 @@ public interface RecoveryAccess {
     return false;
   }
 
-
-
   /**
    * Returns the verifier for the external service's record of the suspended group of {@code head}.
    */

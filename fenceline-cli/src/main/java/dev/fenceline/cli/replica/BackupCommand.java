@@ -10,6 +10,7 @@ import dev.fenceline.server.storage.backup.Backups;
 import dev.fenceline.server.storage.backup.FinalBackups;
 import dev.fenceline.server.storage.backup.IncompleteReplicaException;
 import dev.fenceline.server.storage.backup.LogSummary;
+import dev.fenceline.server.storage.backup.RestartChoice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -144,7 +145,12 @@ public final class BackupCommand implements Callable<Integer> {
     if (logs.isEmpty()) {
       throw new IOException("no selected replica has a readable log");
     }
-    return logs.entrySet().stream()
+    return RestartChoice.selectHistory(
+            List.copyOf(logs.entrySet()),
+            Map.Entry::getValue,
+            directory.getConfig().log(),
+            replicasOption.group)
+        .stream()
         .sorted(Map.Entry.comparingByValue(LogSummary.BY_CERTIFICATE.reversed()))
         .toList();
   }

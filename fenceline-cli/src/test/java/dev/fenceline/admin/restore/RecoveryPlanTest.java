@@ -5,8 +5,8 @@ import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;

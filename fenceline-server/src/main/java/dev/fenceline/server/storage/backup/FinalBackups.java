@@ -3,6 +3,7 @@ package dev.fenceline.server.storage.backup;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.server.storage.log.LogReader;
 import java.io.IOException;
@@ -36,14 +37,22 @@ public final class FinalBackups implements AutoCloseable {
     for (Map.Entry<Integer, DataDirectory> entry : directories.entrySet()) {
       Path log = entry.getValue().getLogPath();
       RetiredDirectories.retireDirectory(entry.getValue().getPath());
-      if (isIntact(log)
-          && LogSummary.BY_CERTIFICATE.compare(LogSummary.readSummary(log), copy) <= 0) {
+      if (isIntact(log) && isCovered(entry.getValue(), copy)) {
         finalIndexes.add(entry.getKey());
       }
     }
     BackupManifest manifest = backup.withFinalIndexes(finalIndexes);
     manifest.writeManifest(output);
     return manifest;
+  }
+
+  /**
+   * A directory that a restore has filled has none of the votes of the history that it replaces.
+   */
+  private static boolean isCovered(DataDirectory data, LogSummary copy) throws IOException {
+    LogSummary log = LogSummary.readSummary(data.getLogPath());
+    return LogSummary.BY_CERTIFICATE.compare(log, copy) <= 0
+        && RestartMarker.readEpoch(data) <= log.committed().getEpoch();
   }
 
   private static boolean isIntact(Path log) throws IOException {

@@ -2,9 +2,11 @@ package dev.fenceline.server.storage.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.server.storage.log.LogReader;
 import java.io.IOException;
@@ -18,10 +20,15 @@ import java.util.function.BinaryOperator;
  * @param epoch the last epoch that the replica entered
  * @param certified the rank of the highest certificate or commit proof
  * @param committed the rank of the highest commit proof
+ * @param pendingRestore the unsigned restore that this proof declares, or the default instance
  */
-public record LogSummary(long epoch, BlockId certified, BlockId committed) {
+public record LogSummary(long epoch, BlockId certified, BlockId committed, Restore pendingRestore) {
   public static final LogSummary EMPTY =
-      new LogSummary(0, BlockId.getDefaultInstance(), BlockId.getDefaultInstance());
+      new LogSummary(
+          0,
+          BlockId.getDefaultInstance(),
+          BlockId.getDefaultInstance(),
+          Restore.getDefaultInstance());
 
   static final Comparator<BlockId> BY_RANK =
       Comparator.comparingLong(BlockId::getEpoch).thenComparingLong(BlockId::getSequence);
@@ -57,7 +64,13 @@ public record LogSummary(long epoch, BlockId certified, BlockId committed) {
   public LogSummary addRecord(ByteString bytes) {
     LogRecord record = parseRecord(bytes);
     BinaryOperator<BlockId> maximum = BinaryOperator.maxBy(BY_RANK);
-    BlockId proven = maximum.apply(committed, parseProvenRank(record));
+    Receipt receipt = parseProvenReceipt(record);
+    BlockId rank = createRank(receipt.getEpoch(), receipt.getSequence());
+    BlockId proven = maximum.apply(committed, rank);
+    Restore declared =
+        Restores.awaitsAcceptance(receipt)
+            ? Restores.getLastRestore(receipt)
+            : Restore.getDefaultInstance();
     BlockId prepared =
         record.hasVoting()
             ? record.getVoting().getLock()
@@ -65,19 +78,20 @@ public record LogSummary(long epoch, BlockId certified, BlockId committed) {
     return new LogSummary(
         Math.max(epoch, record.getVoting().getEpochProof().getEpoch()),
         maximum.apply(certified, maximum.apply(prepared, proven)),
-        proven);
+        proven,
+        isAboveCommit(rank) ? declared : pendingRestore);
   }
 
-  private static BlockId parseProvenRank(LogRecord record) {
+  static BlockId createRank(long epoch, long sequence) {
+    return BlockId.newBuilder().setEpoch(epoch).setSequence(sequence).build();
+  }
+
+  private static Receipt parseProvenReceipt(LogRecord record) {
     if (!record.hasCommitProof()) {
-      return BlockId.getDefaultInstance();
+      return Receipt.getDefaultInstance();
     }
     try {
-      Receipt receipt = Receipt.parseFrom(record.getCommitProof().getReceiptsList().getLast());
-      return BlockId.newBuilder()
-          .setEpoch(receipt.getEpoch())
-          .setSequence(receipt.getSequence())
-          .build();
+      return Receipt.parseFrom(record.getCommitProof().getReceiptsList().getLast());
     } catch (InvalidProtocolBufferException exception) {
       throw new StorageException("parse a logged receipt", exception);
     }

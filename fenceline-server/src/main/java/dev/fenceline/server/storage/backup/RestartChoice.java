@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.Restore;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,8 @@ public record RestartChoice<T>(Input<T> input, @Nullable String lossCause) {
 
   /** Chooses among at least one backup of {@code group}. */
   public static <T> RestartChoice<T> chooseBackup(
-      List<Input<T>> inputs, MembershipLog membership, int group) {
+      List<Input<T>> backups, MembershipLog membership, int group) {
+    List<Input<T>> inputs = selectHistory(backups, Input::log, membership, group);
     Comparator<Input<T>> byCommit =
         Comparator.comparing(input -> input.log().committed(), LogSummary.BY_RANK);
     Comparator<Input<T>> byCertificate =
@@ -42,6 +44,46 @@ public record RestartChoice<T>(Input<T> input, @Nullable String lossCause) {
         lossCause == null ? highest : Collections.max(inputs, byCommit), lossCause);
   }
 
+  /**
+   * Omits the {@code sources} of each unaccepted restore that keeps less than another source has.
+   * Such a restore has the highest epoch, but certifies no commit above its restore point. If it
+   * keeps the most, only its own sources remain.
+   */
+  public static <S> List<S> selectHistory(
+      List<S> sources, Function<S, LogSummary> getLog, MembershipLog membership, int group) {
+    long acceptedEpoch =
+        sources.stream()
+            .map(getLog)
+            .filter(log -> log.pendingRestore().getRestartEpoch() == 0)
+            .mapToLong(log -> log.committed().getEpoch())
+            .reduce(membership.getAcceptedRestartEpoch(group), Math::max);
+    Function<LogSummary, Long> getPendingEpoch =
+        log ->
+            log.pendingRestore().getRestartEpoch() > acceptedEpoch
+                ? log.pendingRestore().getRestartEpoch()
+                : 0;
+    Function<LogSummary, BlockId> getKeptRank =
+        log ->
+            getPendingEpoch.apply(log) == 0
+                ? log.certified()
+                : LogSummary.createRank(
+                    log.pendingRestore().getKeptEpoch(), log.pendingRestore().getKeptSequence());
+    // At the same rank, only a commit proof shows that a source has all that a restore keeps.
+    LogSummary highest =
+        sources.stream()
+            .map(getLog)
+            .max(
+                Comparator.comparing(getKeptRank, LogSummary.BY_RANK)
+                    .thenComparing(log -> !log.isAboveCommit(getKeptRank.apply(log)))
+                    .thenComparing(getPendingEpoch, Comparator.reverseOrder()))
+            .orElseThrow();
+    return sources.stream()
+        .filter(
+            source ->
+                getPendingEpoch.apply(getLog.apply(source)).equals(getPendingEpoch.apply(highest)))
+        .toList();
+  }
+
   public boolean keepsPreparedBlocks() {
     return lossCause == null;
   }
@@ -53,6 +95,11 @@ public record RestartChoice<T>(Input<T> input, @Nullable String lossCause) {
 
   private static <T> @Nullable String findLossCause(
       LogSummary highest, List<Input<T>> inputs, MembershipLog membership, int group) {
+    Restore pending = highest.pendingRestore();
+    if (pending.getRestartEpoch() > membership.getAcceptedRestartEpoch(group)) {
+      return "it is from the unaccepted restore with restart_epoch=%d, which lacks the commits after sequence=%d"
+          .formatted(pending.getRestartEpoch(), pending.getKeptSequence());
+    }
     List<Restore> restores = membership.listRestores(group);
     // A replica that was retired for an earlier restore has voted again since.
     long historyEpoch =

@@ -17,6 +17,7 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.LogRecord;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.RestartMarker;
@@ -97,6 +98,19 @@ class BackupsTest {
   }
 
   @Test
+  void countsNoRestoredDirectoryAsASurvivorBeforeItsFirstCommit() throws IOException {
+    Path target = path.resolve("target");
+    try (DataDirectory data = openDirectory(target)) {
+      Backups.restoreBackup(backup, manifest, data, OptionalLong.of(1000), true);
+    }
+    try (FinalBackups survivors = new FinalBackups()) {
+      survivors.lockReplica(target, StorageFixture.CLUSTER_ID, StorageFixture.REPLICA);
+
+      assertThat(survivors.retireReplicas(backup, manifest).finalIndexes()).isEmpty();
+    }
+  }
+
+  @Test
   void permitsVotingOnlyInTheRestartEpoch() throws IOException {
     try (DataDirectory data = openDirectory(path.resolve("target"))) {
       Backups.restoreBackup(backup, manifest, data, OptionalLong.of(1000), true);
@@ -105,7 +119,8 @@ class BackupsTest {
               new LogSummary(
                   1000,
                   StorageFixture.createCertificateRecord(2, 8).getPrepareCertificate().getBlock(),
-                  BlockId.getDefaultInstance()));
+                  BlockId.getDefaultInstance(),
+                  Restore.getDefaultInstance()));
       assertThat(RestartMarker.readEpoch(data)).isEqualTo(1000);
       try (FileLog log = fixture.openLog(data)) {
         assertThat(log.mayHaveLostRecords()).isFalse();

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.wire.BlockId;
+import dev.fenceline.protocol.wire.LogRecord;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartChoiceTest {
   private static final LogSummary LAGGING = createLog(1, 8, 1, 8);
@@ -51,6 +55,72 @@ class RestartChoiceTest {
     }
   }
 
+  @Test
+  void prefersTheOriginalReplicasToARestoreThatIsGivenUp() {
+    RestartChoice<String> choice =
+        chooseBackup(
+            List.of(createInput(createSuspendedLog(2), 0, 1), createInput(PREPARED, 2, 3, 4)));
+
+    assertThat(choice.input().log()).isEqualTo(PREPARED);
+    assertThat(choice.keepsPreparedBlocks()).isTrue();
+  }
+
+  @Test
+  void countsNoReplicaOfAnUnacceptedRestoreAsASurvivor() {
+    RestartChoice<String> choice =
+        chooseBackup(List.of(createInput(createSuspendedLog(2), 0, 1), createInput(LAGGING, 2)));
+
+    assertThat(choice.input().log()).isEqualTo(LAGGING);
+    assertThat(choice.lossCause()).contains("of 1 intact replicas");
+  }
+
+  @Test
+  void namesTheRestorePointOfAnUnacceptedRestoreThatKeepsTheMost() {
+    RestartChoice<String> choice =
+        chooseBackup(List.of(createInput(createSuspendedLog(9), 0, 1, 2), createInput(LAGGING)));
+
+    assertThat(choice.getKeptSequence()).isEqualTo(20);
+    assertThat(choice.lossCause()).contains("lacks the commits after sequence=9");
+  }
+
+  @Test
+  void prefersAResumedReplicaToTheOriginalOnes() {
+    LogSummary resumed = createLog(1000, 30, 1000, 30);
+
+    assertThat(
+            chooseBackup(
+                List.of(
+                    createInput(createSuspendedLog(2), 0, 1),
+                    createInput(resumed, 2),
+                    createInput(PREPARED))))
+        .isEqualTo(new RestartChoice<>(createInput(resumed, 2), null));
+  }
+
+  @Test
+  @ExpectedToFail(value = "The choice verifies no signature", withExceptions = AssertionError.class)
+  void ignoresAnUnsignedCertificateOfOneSurvivor() {
+    LogRecord.Builder forged = LogRecord.newBuilder();
+    forged.getPrepareCertificateBuilder().getBlockBuilder().setEpoch(100).setSequence(1);
+    LogSummary lying = LogSummary.EMPTY.addRecord(forged.build().toByteString());
+
+    assertThat(
+            chooseBackup(List.of(createInput(LAGGING, 0, 1, 2), createInput(lying, 3)))
+                .getKeptSequence())
+        .isEqualTo(8);
+  }
+
+  private static LogSummary createSuspendedLog(long keptSequence) {
+    Receipt.Builder receipt = Receipt.newBuilder().setEpoch(1000).setSequence(20);
+    receipt
+        .addRestoresBuilder()
+        .setRestartEpoch(1000)
+        .setKeptEpoch(1)
+        .setKeptSequence(keptSequence);
+    LogRecord.Builder record = LogRecord.newBuilder();
+    record.getCommitProofBuilder().addReceipts(receipt.build().toByteString());
+    return LogSummary.EMPTY.addRecord(record.build().toByteString());
+  }
+
   private static RestartChoice<String> chooseBackup(List<RestartChoice.Input<String>> inputs) {
     return RestartChoice.chooseBackup(inputs, MembershipLog.createEmpty(ProtocolVersion.LATEST), 0);
   }
@@ -64,6 +134,7 @@ class RestartChoiceTest {
     return new LogSummary(
         certifiedEpoch,
         BlockId.newBuilder().setEpoch(certifiedEpoch).setSequence(certifiedSequence).build(),
-        BlockId.newBuilder().setEpoch(committedEpoch).setSequence(committedSequence).build());
+        BlockId.newBuilder().setEpoch(committedEpoch).setSequence(committedSequence).build(),
+        Restore.getDefaultInstance());
   }
 }
