@@ -9,6 +9,6 @@ wrote anything.
 **Fix.** The gateway formats one branch at a time, and waits for the socket after 64 KiB, also within an event. An error event
 follows only a complete event, since the blank line after it would make a reader accept a truncated one with its id.
 
-**Test.** `EffectSubscriptionTest.writesALargeBlockAsOneEventInBoundedChunks`.
+**Test.** `WatchHubTest.writesALargeBlockAsOneEventInBoundedChunks`.
 
 **Cost.** None.

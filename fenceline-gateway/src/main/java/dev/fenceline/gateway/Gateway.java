@@ -33,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** The HTTP/JSON API of one coordinator. HTTP and the client share one thread. */
+/** The HTTP/JSON API of one coordinator. Its requests and the client share one thread. */
 public final class Gateway implements AutoCloseable {
   private static final int MIN_TOKEN_LENGTH = 16;
 
@@ -73,7 +73,8 @@ public final class Gateway implements AutoCloseable {
     node.execute(() -> ledger.followMembership(node.getEnvironment().membership()));
     Supplier<ClusterDirectory> currentDirectory = () -> directory.withConfig(client.getConfig());
     effectRoutes =
-        new EffectRoutes(currentDirectory, coordinator, client.getOperations()::reportEvidence);
+        new EffectRoutes(
+            currentDirectory, coordinator, client.getOperations()::reportEvidence, registry);
     var branchLog = new BranchLog(new CommitMetrics(registry));
     var decisionRoutes = new DecisionRoutes(client, ledger, node, branchLog);
     decisionRoutes.addRoutes(router);
@@ -98,6 +99,7 @@ public final class Gateway implements AutoCloseable {
               router,
               () -> EffectRoutes.computeMaxCursorBytes(client.getConfig()));
     } catch (IOException exception) {
+      effectRoutes.endStreams(Problem.createStopping());
       closeClients();
       throw exception;
     }

@@ -145,7 +145,12 @@ class GatewayHttpTest {
       /v1/resources/T01/a/fee-%C4                       |                       | 400 | not valid UTF-8
       /v1/effects?terminal=T02                          |                       | 403 | no grant
       /v1/effects?terminal=T01                          |                       | 403 | shares group=0
-      /v1/effects?terminal=T01&cursor=3:1               |                       | 400 | the terminal has the groups [0]
+      /v1/effects?terminal=T01&cursor=3:1               |                       | 400 | the selection has the groups [0]
+      /v1/effects                                       |                       | 400 | terminal or prefix
+      /v1/effects?prefix=T09/                           |                       | 400 | no terminal matches
+      /v1/effects?prefix=T02/quay/                      |                       | 403 | no grant
+      /v1/effects?terminal=T01&prefix=T02/              |                       | 400 | matches no resource
+      /v1/effects?prefix=T01/&cursor=3:1@5              |                       | 400 | is of other groups
       """)
   void reportsBadInputAsAProblem(
       String path, String body, int expectedStatus, String expectedDetail) throws Exception {

@@ -23,10 +23,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +80,20 @@ public final class NettyClients {
   /** Opens a consumer with one handler thread. {@code onFork} runs on the network thread. */
   public static ConsumerEndpoint openConsumer(
       ClusterDirectory directory, Principal principal, Consumer<Fork> onFork) {
+    return openConsumer(directory, principal, onFork, UnaryOperator.identity());
+  }
+
+  /** Like {@link #openConsumer}, but its handlers run on {@code executor}. */
+  public static ConsumerEndpoint openConcurrentConsumer(
+      ClusterDirectory directory, Principal principal, Consumer<Fork> onFork, Executor executor) {
+    return openConsumer(directory, principal, onFork, ownExecutor -> executor);
+  }
+
+  private static ConsumerEndpoint openConsumer(
+      ClusterDirectory directory,
+      Principal principal,
+      Consumer<Fork> onFork,
+      UnaryOperator<Executor> selectExecutor) {
     Path evidenceDirectory = directory.getRoot().resolve(EvidenceFiles.DIRECTORY_NAME);
     NettyNode node = new NettyNode(directory, principal);
     EventExecutor handlerExecutor =
@@ -102,7 +118,7 @@ public final class NettyClients {
       var consumer =
           new ConsumerEndpoint(
               node.getEnvironment(),
-              group -> handlerExecutor,
+              group -> selectExecutor.apply(handlerExecutor),
               onFork.andThen(fork -> saveFork(node, evidenceDirectory, fork)),
               closeThreads,
               UNPROVEN_BYTE_COUNT);

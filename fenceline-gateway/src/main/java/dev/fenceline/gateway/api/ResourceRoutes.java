@@ -8,6 +8,7 @@ import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.internal.call.Permits;
 import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
+import dev.fenceline.gateway.http.ResponseFormatter;
 import dev.fenceline.gateway.http.Router;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.json.JsonFields;
@@ -62,9 +63,8 @@ public final class ResourceRoutes {
     long fromVersion = parseBoundedLong(query, "from_version", 1, 1, Long.MAX_VALUE);
     int limit =
         (int) parseBoundedLong(query, "limit", DEFAULT_HISTORY_LIMIT, 1, Limits.MAX_PAGE_SIZE);
-    return client
-        .readHistory(getResource(request), fromVersion, limit)
-        .thenApply(page -> Response.ofJson(200, ResultJson.formatHistory(page)));
+    return ResponseFormatter.formatAsync(
+        client.readHistory(getResource(request), fromVersion, limit), ResultJson::formatHistory);
   }
 
   private CompletableFuture<Response> findFreeWindows(Request request) {

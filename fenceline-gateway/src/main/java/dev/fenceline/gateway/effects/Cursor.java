@@ -1,45 +1,66 @@
 package dev.fenceline.gateway.effects;
 
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.protocol.Names;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The text form of a position in several groups: each group's {@link Position}, with commas. */
-final class Cursor {
+/**
+ * Where a watch starts. Its text is each group's {@link Position}, with commas, or a {@link
+ * SnapshotCursor}.
+ *
+ * @param positions one for each of {@code groups}, or none for the groups' heads
+ */
+record Cursor(List<Integer> groups, List<Position> positions, @Nullable SnapshotCursor snapshot) {
   /** A group, a sequence, an epoch, a hash in hexadecimal, and 4 percent-encoded separators. */
   static final int MAX_BYTES_PER_GROUP = 5 + 18 + 18 + 64 + 4 * 3;
 
-  private Cursor() {}
-
-  static String formatCursor(Collection<Position> positions) {
-    return positions.stream().map(Position::toString).collect(Collectors.joining(","));
+  static String formatCursor(List<Position> positions, @Nullable SnapshotCursor snapshot) {
+    return snapshot == null
+        ? positions.stream().map(Position::toString).collect(Collectors.joining(","))
+        : new SnapshotCursor(snapshot.timestamp(), positions).toString();
   }
 
-  /** Parses {@code start} or a cursor that names exactly {@code groups}. {@code now} is empty. */
-  static Optional<List<Position>> parseCursor(String text, List<Integer> groups) {
+  static boolean isOfSnapshot(String text) {
+    return text.contains("@");
+  }
+
+  /** A snapshot's cursor may name other groups than {@code groups}, and only common ones count. */
+  static Cursor parseCursor(String text, List<Integer> groups) {
     if (text.equals("now")) {
-      return Optional.empty();
+      return new Cursor(groups, List.of(), null);
     }
     if (text.equals("start")) {
-      return Optional.of(groups.stream().map(Position::createStart).toList());
+      return new Cursor(groups, groups.stream().map(Position::createStart).toList(), null);
     }
-    List<Position> positions;
+    SnapshotCursor snapshot;
+    Stream<Position> named;
     try {
-      positions = Arrays.stream(text.split(",", -1)).map(Position::parseText).toList();
+      snapshot = isOfSnapshot(text) ? SnapshotCursor.parseText(text) : null;
+      named =
+          snapshot == null
+              ? Arrays.stream(text.split(",", -1)).map(Position::parseText).toList().stream()
+              : snapshot.positions().stream().filter(each -> groups.contains(each.getGroup()));
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
-          "cursor " + Names.quote(text) + " must be now, start or the id of an event", exception);
+          "cursor %s must be now, start, the id of an event or the cursor of a snapshot"
+              .formatted(Names.quote(text)),
+          exception);
     }
-    List<Integer> namedGroups = positions.stream().map(Position::getGroup).sorted().toList();
-    if (!namedGroups.equals(groups)) {
+    List<Position> positions = named.sorted(Comparator.comparingInt(Position::getGroup)).toList();
+    List<Integer> namedGroups = positions.stream().map(Position::getGroup).toList();
+    if (snapshot == null ? !namedGroups.equals(groups) : namedGroups.isEmpty()) {
       throw new IllegalArgumentException(
-          "the cursor names the groups %s, but the terminal has the groups %s"
-              .formatted(namedGroups, groups));
+          "the cursor %s, but the selection has the groups %s"
+              .formatted(
+                  snapshot == null ? "names the groups " + namedGroups : "is of other groups",
+                  groups));
     }
-    return Optional.of(positions);
+    return new Cursor(namedGroups, positions, snapshot);
   }
 }

@@ -1,9 +1,6 @@
 package dev.fenceline.gateway.effects;
 
-import dev.fenceline.client.delivery.DeliveryException;
-import dev.fenceline.client.delivery.EffectConsumer;
-import dev.fenceline.client.delivery.Position;
-import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Request;
@@ -15,181 +12,157 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.JsonFields;
 import dev.fenceline.protocol.wire.Evidence;
-import java.time.Duration;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/** The route {@code /v1/effects}: a terminal's committed effects as server-sent events. */
+/** The route {@code /v1/effects}: committed effects as server-sent events. */
 public final class EffectRoutes {
-  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(10);
-
-  /** After this time the stream begins anyway, so that one group cannot withhold the others. */
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
-
   private final Supplier<ClusterDirectory> directory;
   private final Principal coordinator;
-  private final Consumer<Evidence> evidenceListener;
-  private final StreamSlots slots = new StreamSlots();
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("effect-streams", true), EpollIoHandler.newFactory());
+  private final ConsumerPool consumers;
+  private final WatchHub hub;
 
+  /** Each consumer opens from the current configuration, so it finds members that have moved. */
   public EffectRoutes(
       Supplier<ClusterDirectory> directory,
       Principal coordinator,
-      Consumer<Evidence> evidenceListener) {
+      Consumer<Evidence> evidenceListener,
+      PrometheusRegistry registry) {
     this.directory = directory;
     this.coordinator = coordinator;
-    this.evidenceListener = evidenceListener;
+    consumers =
+        new ConsumerPool(
+            eventLoops.next(),
+            () ->
+                NettyClients.openConcurrentConsumer(
+                    directory.get(),
+                    coordinator,
+                    fork -> evidenceListener.accept(fork.evidence()),
+                    Thread::startVirtualThread));
+    hub = new WatchHub(eventLoops.next(), consumers);
+    addGauge(registry, "streams", "The open effect streams.", hub::getWatchCount);
+    addGauge(
+        registry,
+        "subscriptions",
+        "The subscriptions to groups that the effect streams share.",
+        hub::getFeedCount);
   }
 
-  /** Returns a bound on the length of any terminal's cursor, also if it is percent-encoded. */
+  /** Returns a bound on the length of any cursor, also if it is percent-encoded. */
   public static int computeMaxCursorBytes(ClusterConfig config) {
-    int maxGroupCount = 0;
-    for (ClusterConfig.Terminal terminal : config.terminals().values()) {
-      maxGroupCount =
-          Math.max(maxGroupCount, terminal.groups().size() + terminal.zoneOverrides().size());
-    }
-    return Cursor.MAX_BYTES_PER_GROUP * Math.min(maxGroupCount, config.groupCount());
+    return Cursor.MAX_BYTES_PER_GROUP * config.groupCount();
   }
 
   public void addRoutes(Router router) {
     router.addRoute("GET", "/v1/effects", this::streamEffects);
   }
 
-  /** Sends {@code cause} to every reader, and closes its connection. */
+  /** Sends {@code cause} to every reader, closes its connection, and stops the streams' thread. */
   public void endStreams(Problem cause) {
-    slots.endStreams(cause);
+    if (!eventLoops.isShuttingDown()) {
+      hub.endWatches(cause)
+          .thenComposeAsync(_ -> consumers.closeConsumers(), eventLoops)
+          .exceptionally(_ -> null)
+          .join();
+      eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   private CompletableFuture<Response> streamEffects(Request request) {
-    JsonFields query = request.parseQuery().checkNames(List.of("terminal", "cursor"));
-    String terminal = query.getText("terminal");
-    String cursor =
+    JsonFields query = request.parseQuery().checkNames(List.of("terminal", "prefix", "cursor"));
+    String cursorText =
         Objects.requireNonNullElse(
             request.getHeader("Last-Event-ID"), query.getText("cursor", "now"));
-    List<Integer> groups = getGroups(terminal);
-    Optional<List<Position>> positions = Cursor.parseCursor(cursor, groups);
-    checkGroupGrants(terminal, groups);
-    StreamSlots.Slot slot = slots.acquireSlot();
-    CompletableFuture<Response> response = new CompletableFuture<>();
-    Thread.ofVirtual().start(() -> runSubscription(terminal, positions, slot, response));
-    return response;
-  }
-
-  /**
-   * Opens the consumer from the current configuration, so that it finds members that have moved.
-   * The response begins once the groups have accepted the cursor, so a refusal has its own status.
-   */
-  private void runSubscription(
-      String terminal,
-      Optional<List<Position>> cursor,
-      StreamSlots.Slot slot,
-      CompletableFuture<Response> response) {
-    try (EffectConsumer consumer =
-        NettyClients.openConsumer(
-            directory.get(), coordinator, fork -> evidenceListener.accept(fork.evidence()))) {
-      try {
-        List<Position> positions = cursor.orElseGet(() -> readHeads(consumer, terminal));
-        List<Subscription> groups =
-            positions.stream().map(start -> subscribeToGroup(consumer, start, slot)).toList();
-        awaitConfirmations(groups);
-        response.complete(
-            new Response.Events(
-                output -> {
-                  var stream = new EffectSubscription(terminal, output);
-                  stream.setStartPositions(positions);
-                  slot.subscription.complete(stream);
-                }));
-        slot.subscription.join().streamEffects(groups);
-      } catch (RuntimeException exception) {
-        // Closing the consumer waits for its handler, which may wait for the response.
-        slot.subscription.completeExceptionally(exception);
-        throw exception;
-      }
-    } catch (RuntimeException exception) {
-      Problem problem = createProblem(exception);
-      response.completeExceptionally(problem);
-      var _ = slot.subscription.thenAccept(stream -> stream.closeWithProblem(problem));
-    } finally {
-      slots.releaseSlot(slot);
+    if (!query.hasField("terminal")
+        && !query.hasField("prefix")
+        && !Cursor.isOfSnapshot(cursorText)) {
+      throw new IllegalArgumentException("expected the field terminal or prefix");
     }
-  }
-
-  private static Subscription subscribeToGroup(
-      EffectConsumer consumer, Position start, StreamSlots.Slot slot) {
-    return consumer.subscribe(
-        start,
-        delivery -> {
-          // Blocks that repeat a restored group's lost ones have no event, and precede the
-          // confirmation.
-          if (!delivery.position().equals(start)) {
-            slot.subscription.join().sendDelivery(delivery);
-          }
-        });
-  }
-
-  /** Throws the first failure of any group. */
-  private static void awaitConfirmations(List<Subscription> groups) {
-    List<CompletableFuture<Void>> confirmations =
-        groups.stream().map(Subscription::getStartConfirmation).toList();
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(confirmations.toArray(CompletableFuture<?>[]::new));
-    for (CompletableFuture<Void> confirmation : confirmations) {
-      var _ =
-          confirmation.handle(
-              (_, failure) -> failure != null && all.completeExceptionally(failure));
-    }
-    all.completeOnTimeout(null, CONFIRMATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
-  }
-
-  private List<Position> readHeads(EffectConsumer consumer, String terminal) {
-    List<CompletableFuture<Position>> heads =
-        getGroups(terminal).stream().map(group -> consumer.readHead(group, HEAD_TIMEOUT)).toList();
-    return heads.stream().map(CompletableFuture::join).toList();
-  }
-
-  private static Problem createProblem(RuntimeException exception) {
-    if (!(exception.getCause() instanceof DeliveryException failure)) {
-      return Problem.fromFailure(exception);
-    }
-    String code = failure.getCode().name();
-    String detail = String.valueOf(failure.getMessage()).substring(code.length() + 2);
-    return switch (failure.getCode()) {
-      case POSITION_PRUNED -> Problem.fromCode("DATE_OUT_OF_RETENTION", detail);
-      case POSITION_BEYOND_HEAD, HISTORY_MISMATCH, COMMITS_LOST -> new Problem(409, code, detail);
-      case PERMISSION_DENIED, SNAPSHOT_EXPIRED, GROUP_DISTRUSTED, UNAVAILABLE, RESTORE_PENDING ->
-          Problem.fromCode(code, detail);
-      case HANDLER_FAILED, POSITION_ACKNOWLEDGED, INTERNAL -> Problem.fromFailure(failure);
-    };
-  }
-
-  private List<Integer> getGroups(String terminal) {
-    ClusterConfig.Terminal assignment = directory.get().getConfig().terminals().get(terminal);
-    if (assignment == null) {
-      throw new IllegalArgumentException("unknown terminal " + Names.quote(terminal));
-    }
-    if (!directory.get().getConfig().isGranted(coordinator, terminal)) {
-      throw Problem.fromCode(
-          "PERMISSION_DENIED", coordinator + " has no grant for terminal " + Names.quote(terminal));
-    }
-    Set<Integer> groups = new TreeSet<>(assignment.groups());
-    groups.addAll(assignment.zoneOverrides().values());
-    return List.copyOf(groups);
-  }
-
-  private void checkGroupGrants(String terminal, List<Integer> groups) {
-    for (int group : groups) {
-      if (!directory.get().getConfig().isGrantedGroup(coordinator, group)) {
+    ClusterConfig config = directory.get().getConfig();
+    String prefix = parsePrefix(config, query);
+    Cursor cursor = Cursor.parseCursor(cursorText, listGroups(config, prefix));
+    for (int group : cursor.groups()) {
+      if (!config.isGrantedGroup(coordinator, group)) {
         throw Problem.fromCode(
             "PERMISSION_DENIED",
             "%s lacks a grant for a terminal that shares group=%d with %s"
-                .formatted(coordinator, group, Names.quote(terminal)));
+                .formatted(coordinator, group, Names.quote(prefix)));
       }
     }
+    return hub.openWatch(cursor, new EffectFilter(prefix, cursor.snapshot()));
+  }
+
+  /** Returns the prefix of the names that match both {@code terminal} and {@code prefix}. */
+  private static String parsePrefix(ClusterConfig config, JsonFields query) {
+    String prefix = new ResourceSelection.Prefix(query.getText("prefix", "")).prefix();
+    if (!query.hasField("terminal")) {
+      return prefix;
+    }
+    String terminal = query.getText("terminal");
+    if (!config.terminals().containsKey(terminal)) {
+      throw new IllegalArgumentException("unknown terminal " + Names.quote(terminal));
+    }
+    if (terminal.startsWith(prefix)) {
+      return terminal + "/";
+    }
+    if (!prefix.startsWith(terminal + "/")) {
+      throw new IllegalArgumentException(
+          "prefix %s matches no resource of terminal %s"
+              .formatted(Names.quote(prefix), Names.quote(terminal)));
+    }
+    return prefix;
+  }
+
+  /** Returns the groups that can hold a name with {@code prefix} in a granted terminal. */
+  private List<Integer> listGroups(ClusterConfig config, String prefix) {
+    List<String> terminals =
+        config.terminals().keySet().stream()
+            .filter(name -> name.startsWith(prefix) || prefix.startsWith(name + "/"))
+            .toList();
+    if (terminals.isEmpty()) {
+      throw new IllegalArgumentException("no terminal matches prefix " + Names.quote(prefix));
+    }
+    Set<Integer> groups = new TreeSet<>();
+    config
+        .terminals()
+        .forEach(
+            (name, terminal) -> {
+              if (terminals.contains(name) && config.isGranted(coordinator, name)) {
+                groups.addAll(terminal.groups());
+                groups.addAll(terminal.zoneOverrides().values());
+              }
+            });
+    if (groups.isEmpty()) {
+      throw Problem.fromCode(
+          "PERMISSION_DENIED",
+          coordinator + " has no grant for a terminal with prefix " + Names.quote(prefix));
+    }
+    boolean hasWholeZone = prefix.indexOf('/') != prefix.lastIndexOf('/');
+    return hasWholeZone ? List.of(config.getGroup(prefix)) : List.copyOf(groups);
+  }
+
+  private static void addGauge(
+      PrometheusRegistry registry, String name, String help, IntSupplier value) {
+    GaugeWithCallback.builder()
+        .name("fenceline_gateway_effect_" + name)
+        .help(help)
+        .callback(callback -> callback.call(value.getAsInt()))
+        .register(registry);
   }
 }

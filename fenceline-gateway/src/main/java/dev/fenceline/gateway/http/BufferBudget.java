@@ -12,6 +12,9 @@ import java.util.function.LongSupplier;
 final class BufferBudget {
   static final int MAX_BYTES = 64 << 20;
 
+  /** The limit of the budget for {@link ResponseFiles}. */
+  static final int MAX_FILE_BYTES = 1 << 30;
+
   /** An upload that reports no progress for this long loses its share if another body needs it. */
   static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -19,6 +22,7 @@ final class BufferBudget {
 
   private record Progress(long deadlineNanos, Runnable cancelTransfer) {}
 
+  private final int maxBytes;
   private final LongSupplier monotonicNanos;
 
   /** The incomplete uploads and responses, in the order of their latest progress. */
@@ -26,7 +30,8 @@ final class BufferBudget {
 
   private long countedBytes;
 
-  BufferBudget(LongSupplier monotonicNanos) {
+  BufferBudget(int maxBytes, LongSupplier monotonicNanos) {
+    this.maxBytes = maxBytes;
     this.monotonicNanos = monotonicNanos;
   }
 
@@ -37,7 +42,7 @@ final class BufferBudget {
     /** Changes the size of the body. Returns false, with no change, if it does not fit. */
     boolean tryResize(int bodyBytes) {
       int newByteCount = Math.max(0, bodyBytes - UNCOUNTED_BODY_BYTES);
-      while (countedBytes - byteCount + newByteCount > MAX_BYTES) {
+      while (countedBytes - byteCount + newByteCount > maxBytes) {
         if (!cancelStalledTransfer(this)) {
           return false;
         }
@@ -45,6 +50,11 @@ final class BufferBudget {
       countedBytes += newByteCount - byteCount;
       byteCount = newByteCount;
       return true;
+    }
+
+    /** Returns whether this body has a share, and all shares exceed half of the budget. */
+    boolean exceedsHalfOfBudget() {
+      return byteCount > 0 && countedBytes > maxBytes / 2;
     }
 
     /** Keeps the share for at least {@code timeout}. {@code cancelTransfer} must release it. */

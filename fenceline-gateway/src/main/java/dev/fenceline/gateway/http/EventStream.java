@@ -2,28 +2,32 @@ package dev.fenceline.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.protocol.json.Json;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
+import io.netty.util.ReferenceCountUtil;
 import org.jspecify.annotations.Nullable;
 
-/** The body of a response with server-sent events. Any one thread may write to it. */
+/** The body of a response with server-sent events. Use it on its event loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class EventStream {
   /** Linux retransmits after 0.2, 0.6 and 1.4 s at the earliest. */
   private static final int MAX_UNANSWERED_RETRANSMISSIONS = 3;
 
   private final Channel channel;
-  private ByteArrayOutputStream pendingBytes = new ByteArrayOutputStream();
+  private final EventLoop eventLoop;
+  private @Nullable ByteBuf pendingBytes;
   private boolean isInEvent;
 
-  EventStream(Channel channel) {
+  EventStream(Channel channel, EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
     this.channel = channel;
   }
 
@@ -41,7 +45,11 @@ public final class EventStream {
   }
 
   public void appendData(String text) {
-    pendingBytes.writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    ByteBufUtil.writeUtf8(getBuffer(), text);
+  }
+
+  public void appendData(byte[] utf8) {
+    getBuffer().writeBytes(utf8);
   }
 
   public void endEvent() {
@@ -50,23 +58,19 @@ public final class EventStream {
   }
 
   public int getPendingByteCount() {
-    return pendingBytes.size();
+    return pendingBytes == null ? 0 : pendingBytes.readableBytes();
   }
 
-  /**
-   * Sends the queued bytes. Runs {@code onWritten}, on the socket's thread, once they have left.
-   */
-  public void flush(Runnable onWritten) {
-    byte[] bytes = pendingBytes.toByteArray();
-    pendingBytes = new ByteArrayOutputStream();
-    channel
-        .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)))
-        .addListener(future -> onWritten.run());
+  /** Sends the queued bytes. The future completes once the kernel has them. */
+  public ChannelFuture flush() {
+    ByteBuf bytes = pendingBytes;
+    pendingBytes = null;
+    return bytes == null
+        ? channel.newSucceededFuture()
+        : channel.writeAndFlush(new DefaultHttpContent(bytes));
   }
 
-  /**
-   * Returns whether the reader's host has stopped acknowledging. Call it on the socket's thread.
-   */
+  /** Returns whether the reader's host has stopped acknowledging. */
   public boolean isReaderUnreachable() {
     if (!channel.isActive()) {
       return true;
@@ -83,20 +87,28 @@ public final class EventStream {
       return;
     }
     addEvent("error", null, problem.formatJson());
-    flush(
-        () ->
-            channel
-                .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
-                .addListener(ChannelFutureListener.CLOSE));
+    flush();
+    channel
+        .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
+        .addListener(ChannelFutureListener.CLOSE);
   }
 
   /** Closes the connection, and discards the events that have not left. */
   public void abortConnection() {
+    ReferenceCountUtil.release(pendingBytes);
+    pendingBytes = null;
     channel.close();
   }
 
-  /** Runs {@code listener}, on the socket's thread, once the connection is closed. */
+  /** Runs {@code listener} once the connection is closed. */
   public void addCloseListener(Runnable listener) {
-    channel.closeFuture().addListener(future -> listener.run());
+    channel.closeFuture().addListener(future -> eventLoop.execute(listener));
+  }
+
+  private ByteBuf getBuffer() {
+    if (pendingBytes == null) {
+      pendingBytes = channel.alloc().directBuffer();
+    }
+    return pendingBytes;
   }
 }

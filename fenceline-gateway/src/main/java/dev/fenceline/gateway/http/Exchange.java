@@ -1,11 +1,13 @@
 package dev.fenceline.gateway.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -22,6 +24,8 @@ import java.util.Date;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One request and its response. The body is buffered only after the router has accepted the head.
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Exchange {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
   private static final int BODY_TIMEOUT_SECONDS = 30;
 
   private record Upload(Router.Call call, RequestBody body, Future<?> timeout) {}
@@ -38,6 +43,7 @@ final class Exchange {
   private final Router router;
   private final Drain drain;
   private final BufferBudget.Reservation reservation;
+  private final BufferBudget.Reservation fileReservation;
   private final Runnable onFinish;
   private final boolean isHeadMethod;
   private final boolean isHttp10;
@@ -54,12 +60,14 @@ final class Exchange {
       HttpRequest head,
       Router router,
       Drain drain,
-      BufferBudget.Reservation reservation,
+      BufferBudget memoryBudget,
+      BufferBudget fileBudget,
       Runnable onFinish) {
     this.channel = channel;
     this.router = router;
     this.drain = drain;
-    this.reservation = reservation;
+    this.reservation = memoryBudget.createReservation();
+    this.fileReservation = fileBudget.createReservation();
     this.onFinish = onFinish;
     isHeadMethod = head.method().equals(HttpMethod.HEAD);
     isHttp10 = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
@@ -168,7 +176,7 @@ final class Exchange {
       case Response.Events events -> startEvents(events);
       case Response.Complete complete -> {
         if (reservation.tryResize(complete.body().remaining())) {
-          writeResponse(complete);
+          writeReservedResponse(complete);
         } else if (isReadOnly) {
           writeResponse(BufferBudget.createRefusal().toResponse());
         } else {
@@ -179,25 +187,67 @@ final class Exchange {
     }
   }
 
+  /** A large body moves to a file once half of the memory for bodies is in use. */
+  private void writeReservedResponse(Response.Complete response) {
+    if (isHeadMethod
+        || !reservation.exceedsHalfOfBudget()
+        || !fileReservation.tryResize(response.body().remaining())) {
+      writeResponse(response);
+      return;
+    }
+    ResponseFiles.writeFile(response.body())
+        .whenCompleteAsync(
+            (file, failure) -> {
+              if (failure == null) {
+                reservation.release();
+                writeResponse(response, file, fileReservation);
+              } else {
+                LOGGER.warn("A response stays in memory: {}", failure.getMessage());
+                fileReservation.release();
+                writeResponse(response);
+              }
+            },
+            channel.eventLoop());
+  }
+
   private void writeResponse(Response.Complete response) {
+    ByteBuf body = isHeadMethod ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body());
+    writeResponse(response, body, reservation);
+  }
+
+  /** {@code body} is a buffer or a file region, and {@code share} counts it. */
+  private void writeResponse(
+      Response.Complete response, Object body, BufferBudget.Reservation share) {
     // Without 100 Continue, the next bytes may be either the body or another request.
     isKeepAlive &= isRequestRead || !isContinueExpected;
     isKeepAlive &= !router.isDraining();
     var encoded =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            isHeadMethod ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
     addCommonHeaders(encoded);
     response.headers().forEach(encoded.headers()::set);
     HttpUtil.setContentLength(encoded, response.body().remaining());
-    ChannelFuture write = channel.writeAndFlush(encoded);
+    ChannelFuture write;
+    if (body instanceof ByteBuf bytes) {
+      write =
+          channel.writeAndFlush(
+              new DefaultFullHttpResponse(
+                  encoded.protocolVersion(),
+                  encoded.status(),
+                  bytes,
+                  encoded.headers(),
+                  EmptyHttpHeaders.INSTANCE));
+    } else {
+      channel.write(encoded);
+      channel.write(body);
+      write = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    }
     if (!write.isDone()) {
-      ResponseMonitor.monitorWrite(write, reservation, this::cancelResponse);
+      ResponseMonitor.monitorWrite(write, share, this::cancelResponse);
     }
     write.addListener(
         _ -> {
-          reservation.release();
+          share.release();
           isResponseWritten = true;
           drain.removeExchange(this);
           if (!isKeepAlive) {
@@ -210,6 +260,7 @@ final class Exchange {
   private void cancelResponse() {
     isKeepAlive = false;
     reservation.release();
+    fileReservation.release();
     channel.close();
   }
 
@@ -222,12 +273,17 @@ final class Exchange {
     // By default, nginx holds a response back until its buffer is full.
     head.headers().set("x-accel-buffering", "no");
     HttpUtil.setTransferEncodingChunked(head, !isHttp10);
-    channel.writeAndFlush(head);
-    if (isHeadMethod) {
-      // The producer still runs, to release what its handler acquired.
-      channel.close();
-    }
-    events.producer().accept(new EventStream(channel));
+    EventConnection.moveConnection(
+        channel,
+        events.eventLoop(),
+        () -> {
+          channel.writeAndFlush(head);
+          if (isHeadMethod) {
+            // The producer still runs, to release what its handler acquired.
+            channel.close();
+          }
+          events.producer().accept(new EventStream(channel, events.eventLoop()));
+        });
   }
 
   private void addCommonHeaders(HttpResponse response) {

@@ -20,7 +20,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final SerialRequestDecoder decoder;
   private final Router router;
   private final Drain drain;
-  private final BufferBudget budget;
+  private final BufferBudget memoryBudget;
+  private final BufferBudget fileBudget;
   private @Nullable Exchange exchange;
 
   HttpConnection(
@@ -28,12 +29,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       SerialRequestDecoder decoder,
       Router router,
       Drain drain,
-      BufferBudget budget) {
+      BufferBudget memoryBudget,
+      BufferBudget fileBudget) {
     this.channel = channel;
     this.decoder = decoder;
     this.router = router;
     this.drain = drain;
-    this.budget = budget;
+    this.memoryBudget = memoryBudget;
+    this.fileBudget = fileBudget;
   }
 
   @Override
@@ -44,7 +47,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (message instanceof HttpRequest head) {
       exchange =
           new Exchange(
-              channel, head, router, drain, budget.createReservation(), this::readNextRequest);
+              channel, head, router, drain, memoryBudget, fileBudget, this::readNextRequest);
       drain.addExchange(exchange);
     }
     if (exchange != null) {

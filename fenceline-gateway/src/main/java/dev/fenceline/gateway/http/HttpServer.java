@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -25,11 +26,14 @@ public final class HttpServer implements AutoCloseable {
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final Drain drain = new Drain();
-  private final BufferBudget budget;
+  private final BufferBudget memoryBudget;
+  private final BufferBudget fileBudget;
   private final IntSupplier maxCursorBytes;
   private final Duration idleTimeout;
   private final Channel listener;
-  private int connectionCount;
+
+  /** The connection of an event stream closes on another thread. */
+  private final AtomicInteger connectionCount = new AtomicInteger();
 
   /**
    * Binds {@code address}. Call it off the loop.
@@ -39,7 +43,14 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(
       EventLoop eventLoop, InetSocketAddress address, Router router, IntSupplier maxCursorBytes)
       throws IOException {
-    this(eventLoop, address, router, maxCursorBytes, System::nanoTime, IDLE_TIMEOUT);
+    this(
+        eventLoop,
+        address,
+        router,
+        maxCursorBytes,
+        System::nanoTime,
+        IDLE_TIMEOUT,
+        BufferBudget.MAX_FILE_BYTES);
   }
 
   HttpServer(
@@ -48,9 +59,11 @@ public final class HttpServer implements AutoCloseable {
       Router router,
       IntSupplier maxCursorBytes,
       LongSupplier monotonicNanos,
-      Duration idleTimeout)
+      Duration idleTimeout,
+      int maxFileBytes)
       throws IOException {
-    this.budget = new BufferBudget(monotonicNanos);
+    this.memoryBudget = new BufferBudget(BufferBudget.MAX_BYTES, monotonicNanos);
+    this.fileBudget = new BufferBudget(maxFileBytes, monotonicNanos);
     this.maxCursorBytes = maxCursorBytes;
     this.idleTimeout = idleTimeout;
     ChannelFuture binding =
@@ -96,12 +109,12 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void acceptConnection(SocketChannel channel, Router router) {
-    if (connectionCount >= MAX_CONNECTIONS) {
+    if (connectionCount.get() >= MAX_CONNECTIONS) {
       channel.close();
       return;
     }
-    connectionCount++;
-    channel.closeFuture().addListener(future -> connectionCount--);
+    connectionCount.incrementAndGet();
+    channel.closeFuture().addListener(future -> connectionCount.decrementAndGet());
     var decoder = new SerialRequestDecoder(maxCursorBytes.getAsInt());
     channel
         .pipeline()
@@ -109,6 +122,6 @@ public final class HttpServer implements AutoCloseable {
             new IdleDetector(idleTimeout),
             decoder,
             new HttpResponseEncoder(),
-            new HttpConnection(channel, decoder, router, drain, budget));
+            new HttpConnection(channel, decoder, router, drain, memoryBudget, fileBudget));
   }
 }

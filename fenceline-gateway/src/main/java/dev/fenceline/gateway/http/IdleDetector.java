@@ -22,6 +22,10 @@ final class IdleDetector extends IdleStateHandler {
     timeoutMs = timeout.toMillis();
   }
 
+  Duration getTimeout() {
+    return Duration.ofMillis(timeoutMs);
+  }
+
   @Override
   protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
     idleCheckCount = event.isFirst() ? 1 : idleCheckCount + 1;

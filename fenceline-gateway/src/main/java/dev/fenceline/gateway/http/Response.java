@@ -2,6 +2,7 @@ package dev.fenceline.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.protocol.json.Json;
+import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,8 +19,11 @@ public sealed interface Response {
     }
   }
 
-  /** Server-sent events. {@code producer} gets the stream once the response head is written. */
-  record Events(Consumer<EventStream> producer) implements Response {}
+  /**
+   * Server-sent events. {@code producer} gets the stream once the connection has moved to {@code
+   * eventLoop}.
+   */
+  record Events(EventLoop eventLoop, Consumer<EventStream> producer) implements Response {}
 
   static Complete ofBytes(int status, String contentType, byte[] body) {
     return new Complete(status, Map.of("Content-Type", contentType), ByteBuffer.wrap(body));

@@ -23,7 +23,6 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
@@ -35,7 +34,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A page whose formatting blocks replaces the CPU time of hundreds of full pages. */
 class ResourceRoutesTest {
@@ -71,9 +69,6 @@ class ResourceRoutesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The thread that serves every request also formats the history pages",
-      withExceptions = SocketTimeoutException.class)
   void answersAnotherRequestWhileItFormatsAHistoryPage() throws Exception {
     assertAnswersSecondRequest(/* timeoutMs= */ 1_000);
   }

@@ -21,16 +21,21 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
@@ -52,10 +57,11 @@ class HttpServerTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    startServer(HttpServer.IDLE_TIMEOUT);
+    // Without files, two large responses reach the limits.
+    startServer(HttpServer.IDLE_TIMEOUT, /* maxFileBytes= */ 0);
   }
 
-  private void startServer(Duration idleTimeout) throws IOException {
+  private void startServer(Duration idleTimeout, int maxFileBytes) throws IOException {
     var router = new Router("token", new PrometheusRegistry());
     router.addPublicRoute("/livez", _ -> createResponse("alive".getBytes(US_ASCII)));
     router.addPublicRoute("/large", _ -> createResponse(new byte[BufferBudget.MAX_BYTES * 2 / 5]));
@@ -73,7 +79,8 @@ class HttpServerTest {
             router,
             () -> 0,
             nanos::get,
-            idleTimeout);
+            idleTimeout,
+            maxFileBytes);
   }
 
   @AfterEach
@@ -87,6 +94,7 @@ class HttpServerTest {
   void sendsEventsWithoutChunksToAnHttp10Client() throws IOException {
     pendingResponse.complete(
         new Response.Events(
+            eventLoops.next(),
             output -> output.closeWithProblem(Problem.fromCode("UNAVAILABLE", "stopping"))));
     Socket socket = sendText("GET /pending HTTP/1.0\r\n\r\n");
 
@@ -220,10 +228,9 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "For 50 s, an unread response looks like one with a slow reader, and keeps its share",
-      withExceptions = AssertionError.class)
   void servesALargeResponseBesideOnesThatAreUnreadForHalfAMinute() throws IOException {
+    server.close();
+    startServer(HttpServer.IDLE_TIMEOUT, BufferBudget.MAX_FILE_BYTES);
     String request = "GET /large HTTP/1.1\r\n\r\n";
     readHead(sendText(request));
     readHead(sendText(request));
@@ -233,9 +240,50 @@ class HttpServerTest {
   }
 
   @Test
+  void sendsWholeResponsesFromFilesAndKeepsMemoryForUploads() throws IOException {
+    server.close();
+    startServer(HttpServer.IDLE_TIMEOUT, BufferBudget.MAX_FILE_BYTES);
+    byte[] body = new byte[8 << 20];
+    new Random(1).nextBytes(body);
+    pendingResponse.complete(Response.ofBytes(200, "text/plain", body));
+    List<Socket> readers = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      readers.add(sendText("GET /pending HTTP/1.1\r\n\r\n" + LAST_REQUEST));
+      assertThat(readHead(readers.getLast())).startsWith("HTTP/1.1 200");
+    }
+
+    assertThat(readHead(sendText(createChunkedRequest(3 << 20)))).startsWith("HTTP/1.1 200");
+    assertThat(countResponseFiles()).isEqualTo(16);
+    readers.removeLast().close();
+    for (Socket reader : readers) {
+      assertThat(Arrays.mismatch(reader.getInputStream().readNBytes(body.length), body))
+          .isEqualTo(-1);
+      assertThat(readToEnd(reader)).endsWith("alive");
+    }
+    await().until(() -> countResponseFiles() == 0);
+  }
+
+  @Test
+  void boundsResponseFilesAndCancelsAStalledOne() throws IOException {
+    server.close();
+    startServer(HttpServer.IDLE_TIMEOUT, /* maxFileBytes= */ BufferBudget.MAX_BYTES / 2);
+    String request = "GET /large HTTP/1.1\r\n\r\n";
+    readHead(sendText(request));
+    Socket fileReader = sendText(request);
+    readHead(fileReader);
+    waitForTimers(Duration.ZERO);
+    nanos.addAndGet(ResponseMonitor.STALL_TIMEOUT.toNanos());
+
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
+    assertThat(readToEnd(fileReader).length()).isLessThan(BufferBudget.MAX_BYTES * 2 / 5);
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
+    assertThat(countResponseFiles()).isOne();
+  }
+
+  @Test
   void closesIdleConnectionsButNotASlowReaderOrARunningRequest() throws IOException {
     server.close();
-    startServer(SHORT_IDLE_TIMEOUT);
+    startServer(SHORT_IDLE_TIMEOUT, /* maxFileBytes= */ 0);
     String request = "GET /large HTTP/1.1\r\nConnection: close\r\n\r\n";
     int bodyBytes = BufferBudget.MAX_BYTES * 2 / 5;
     Socket silent = sendText("");
@@ -388,6 +436,21 @@ class HttpServerTest {
   /** Returns once the server has run each timer that is due within {@code delay}. */
   private void waitForTimers(Duration delay) {
     eventLoops.schedule(() -> {}, delay.toNanos(), TimeUnit.NANOSECONDS).syncUninterruptibly();
+  }
+
+  private static int countResponseFiles() throws IOException {
+    int count = 0;
+    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          count +=
+              Files.readSymbolicLink(descriptor).toString().contains("fenceline-response-") ? 1 : 0;
+        } catch (NoSuchFileException exception) {
+          // The descriptor was closed after the listing.
+        }
+      }
+    }
+    return count;
   }
 
   private void closeSockets() throws IOException {
