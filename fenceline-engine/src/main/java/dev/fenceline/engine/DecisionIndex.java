@@ -253,12 +253,14 @@ final class DecisionIndex {
     }
   }
 
-  /** A verdict can follow its attempt by any outage, and its caller may still be waiting for it. */
+  /** Votes can be counted after any outage, and their caller may still be waiting. */
   void retainCommit(RowKey decisionId, Verdict verdict) {
     if (verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
       long lastLeaseEnd =
           verdict.hasLastLeaseEnd() ? verdict.getLastLeaseEnd() : RetentionPolicy.UNKNOWN_LEASE_END;
-      boolean isLate = DecisionIds.getDate(decisionId) < retention.getMinimumImplicitDate();
+      boolean isLate =
+          verdict.getOutcome().getIsVoted()
+              && DecisionIds.getDate(decisionId) < retention.getMinimumImplicitDate();
       retainCommit(decisionId, Math.max(lastLeaseEnd, isLate ? retention.getTimeSeconds() : 0));
     }
   }
