@@ -14,16 +14,18 @@ import java.util.Optional;
  *     later one on its resource
  * @param conflictingLease the lease that an acquisition overlaps, or the one that has the start of
  *     a release but does not match it. A speculation has none.
+ * @param blockedWindow the window that an acquisition overlaps. A speculation has none.
  */
 public record Infeasibility(
     BranchId branchId,
     int effectIndex,
     Effect effect,
     FailureReason reason,
-    Optional<ResourceState.Lease> conflictingLease) {
+    Optional<ResourceState.Lease> conflictingLease,
+    Optional<TimeWindow> blockedWindow) {
 
   public Infeasibility(BranchId branchId, int effectIndex, Effect effect, FailureReason reason) {
-    this(branchId, effectIndex, effect, reason, Optional.empty());
+    this(branchId, effectIndex, effect, reason, Optional.empty(), Optional.empty());
   }
 
   /** Returns one sentence for a person. */
@@ -34,7 +36,10 @@ public record Infeasibility(
             reason == FailureReason.DEPENDS_ON_RESERVATIONS ? " or a later one" : "",
             Names.quote(effect.resource()),
             reason,
-            conflictingLease.map(Infeasibility::describeLease).orElse(""),
+            conflictingLease
+                .map(Infeasibility::describeLease)
+                .or(() -> blockedWindow.map(Infeasibility::describeWindow))
+                .orElse(""),
             findWarning().map("; "::concat).orElse(""));
   }
 
@@ -43,6 +48,11 @@ public record Infeasibility(
     return reason == FailureReason.LEASE_NOT_HELD
         ? InputRules.describeRelease(effect)
         : Optional.empty();
+  }
+
+  private static String describeWindow(TimeWindow window) {
+    return "; the window with start=%d and end=%d is blocked"
+        .formatted(window.start(), window.end());
   }
 
   private static String describeLease(ResourceState.Lease lease) {

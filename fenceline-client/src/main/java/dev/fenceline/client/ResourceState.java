@@ -10,6 +10,7 @@ import java.util.Optional;
  *
  * @param version the number of committed branches that changed the resource
  * @param hasMoreLeases if true, read again from the end of the last lease
+ * @param blockedWindows all that overlap the window of the read, ordered by start
  * @param certificate present if the read went through the log because no 5 answers matched
  */
 public record ResourceState(
@@ -18,6 +19,7 @@ public record ResourceState(
     long balance,
     List<Lease> leases,
     boolean hasMoreLeases,
+    List<TimeWindow> blockedWindows,
     Optional<Certificate> certificate) {
 
   /** A committed lease of the half-open window {@code [start, end)}, in Unix seconds. */

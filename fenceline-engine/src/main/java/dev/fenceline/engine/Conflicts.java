@@ -1,7 +1,9 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,10 @@ final class Conflicts {
   /** {@code effect} is the one that {@code failure} names. */
   static EffectFailure addConflict(
       EffectFailure failure, ResolvedEffect effect, @Nullable ReservedDecision own) {
+    if (failure.getReason() == FailureReason.RESOURCE_BLOCKED) {
+      BlockedWindow window = findWindowsBefore(effect).findOverlap(effect);
+      return window == null ? failure : failure.toBuilder().setBlockedWindow(window).build();
+    }
     LeaseRecord lease =
         switch (failure.getReason()) {
           case LEASE_OVERLAP -> findOverlappingLease(effect, own);
@@ -19,6 +25,12 @@ final class Conflicts {
           default -> null;
         };
     return lease == null ? failure : failure.toBuilder().setConflictingLease(lease).build();
+  }
+
+  private static BlockedWindows findWindowsBefore(ResolvedEffect effect) {
+    return effect.previous == null
+        ? effect.resource.blockedWindows
+        : findWindowsBefore(effect.previous).applyEffect(effect.previous);
   }
 
   private static @Nullable LeaseRecord findOverlappingLease(

@@ -1,6 +1,7 @@
 package dev.fenceline.engine;
 
 import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.FailureReason;
@@ -54,7 +55,7 @@ final class Feasibility {
     boolean followsLeaseEffect = false;
     while (chain.previous != null) {
       chain = chain.previous;
-      followsLeaseEffect |= chain.isAcquire() || chain.isRelease();
+      followsLeaseEffect |= chain.isLeaseEffect();
     }
     BalanceRange balances = resource.contention.holds.computeBalances(resource.balance, own);
     int firstIndex =
@@ -125,7 +126,8 @@ final class Feasibility {
     }
     Resource resource = chain.resource;
     if (chain.isAcquire()) {
-      return resource.calendar == null || chain.isWindowKnownFree(resource.calendar);
+      return (resource.calendar == null || chain.isWindowKnownFree(resource.calendar))
+          && resource.blockedWindows.windows().isEmpty();
     }
     return chain.operation == EffectCursor.POST_LEDGER_LINE
         && !BalanceRange.overflows(resource.balance, chain.first)
@@ -136,6 +138,7 @@ final class Feasibility {
       ResolvedEffect chain, @Nullable Holds holds, @Nullable ReservedDecision own) {
     Resource resource = chain.resource;
     BalanceRange balances = null;
+    BlockedWindows blocked = resource.blockedWindows;
     for (ResolvedEffect effect = chain; effect != null; effect = effect.next) {
       if (balances == null && effect.operation == EffectCursor.POST_LEDGER_LINE) {
         balances =
@@ -143,6 +146,11 @@ final class Feasibility {
                 ? new BalanceRange(resource.balance, resource.balance)
                 : holds.computeBalances(resource.balance, own);
       }
+      FailureReason windowFailure = checkBlockedWindows(effect, blocked);
+      if (windowFailure != null && (holds == null || !holds.changesBlockedWindows(own))) {
+        return new Failure(effect.index, windowFailure);
+      }
+      blocked = blocked.applyEffect(effect);
       FailureReason reason =
           switch (effect.operation) {
             case EffectCursor.ACQUIRE_LEASE ->
@@ -160,6 +168,25 @@ final class Feasibility {
       }
     }
     return null;
+  }
+
+  private static @Nullable FailureReason checkBlockedWindows(
+      ResolvedEffect effect, BlockedWindows blocked) {
+    return switch (effect.operation) {
+      case EffectCursor.ACQUIRE_LEASE ->
+          blocked.findOverlap(effect) == null ? null : FailureReason.RESOURCE_BLOCKED;
+      case EffectCursor.BLOCK_RESOURCE -> {
+        if (blocked.findWindow(effect) != null) {
+          yield FailureReason.ALREADY_BLOCKED;
+        }
+        yield blocked.windows().size() < Limits.MAX_BLOCKED_WINDOWS
+            ? null
+            : FailureReason.TOO_MANY_BLOCKED_WINDOWS;
+      }
+      case EffectCursor.UNBLOCK_RESOURCE ->
+          blocked.findWindow(effect) == null ? FailureReason.NOT_BLOCKED : null;
+      default -> null;
+    };
   }
 
   private static boolean canAcquire(

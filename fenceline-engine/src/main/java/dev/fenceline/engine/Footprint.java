@@ -25,7 +25,11 @@ final class Footprint {
   final int effectCount;
   final Windows acquired;
   final Windows released;
-  final boolean expectsVersion;
+
+  /** Whether the chain expects a version or changes blocked windows. */
+  final boolean excludesWriters;
+
+  final boolean changesBlockedWindows;
   private final boolean hasWrite;
 
   Footprint(ResolvedEffect chain) {
@@ -51,7 +55,9 @@ final class Footprint {
     hasLedgerLine = (operations & (1 << EffectCursor.POST_LEDGER_LINE)) != 0;
     acquired = Windows.collectAcquired(chain);
     released = Windows.collectReleased(chain);
-    expectsVersion = (operations & (1 << EffectCursor.EXPECT_VERSION)) != 0;
+    excludesWriters = operations >= 1 << EffectCursor.EXPECT_VERSION;
+    changesBlockedWindows =
+        (operations & (1 << EffectCursor.BLOCK_RESOURCE | 1 << EffectCursor.UNBLOCK_RESOURCE)) != 0;
     hasWrite = chain.hasWriteInChain();
     effectCount = chainLength;
   }
@@ -65,7 +71,8 @@ final class Footprint {
     hasLedgerLine = first.hasLedgerLine || second.hasLedgerLine;
     acquired = first.acquired.createUnion(second.acquired);
     released = first.released.createUnion(second.released);
-    expectsVersion = first.expectsVersion || second.expectsVersion;
+    excludesWriters = first.excludesWriters || second.excludesWriters;
+    changesBlockedWindows = first.changesBlockedWindows || second.changesBlockedWindows;
     hasWrite = first.hasWrite || second.hasWrite;
     effectCount = first.effectCount + second.effectCount;
   }
@@ -116,7 +123,7 @@ final class Footprint {
 
   /** Returns whether the leases or the version of one can make the other fail. */
   boolean conflictsWith(Footprint other) {
-    if ((expectsVersion && other.hasWrite) || (hasWrite && other.expectsVersion)) {
+    if ((excludesWriters && other.hasWrite) || (hasWrite && other.excludesWriters)) {
       return true;
     }
     return acquired.overlapsWindows(other.acquired) || released.overlapsWindows(other.released);

@@ -13,7 +13,7 @@ final class HoldSummary {
 
   private long highestFloor = Long.MIN_VALUE;
   private long lowestCeiling = Long.MAX_VALUE;
-  private boolean expectsVersion;
+  private boolean excludesWriters;
   private int effectCount;
 
   int getEffectCount() {
@@ -25,7 +25,7 @@ final class HoldSummary {
     addWindows(footprint.released);
     highestFloor = Math.max(highestFloor, footprint.computeFloor());
     lowestCeiling = Math.min(lowestCeiling, footprint.computeCeiling());
-    expectsVersion |= footprint.expectsVersion;
+    excludesWriters |= footprint.excludesWriters;
     effectCount += footprint.effectCount;
   }
 
@@ -35,8 +35,8 @@ final class HoldSummary {
    * @param balances a range that {@code footprint} accepts, if it has a ledger line
    */
   boolean mayConflict(Footprint footprint, @Nullable BalanceRange balances) {
-    return expectsVersion
-        || footprint.expectsVersion
+    return excludesWriters
+        || footprint.excludesWriters
         || (balances != null
             && (balances.low - footprint.debit < highestFloor
                 || balances.high + footprint.credit > lowestCeiling))

@@ -169,6 +169,16 @@ final class Holds {
     return false;
   }
 
+  /** A decision that changes blocked windows excludes all others, so the first rival tells. */
+  boolean changesBlockedWindows(@Nullable ReservedDecision own) {
+    refreshUnions();
+    Hold hold = first;
+    while (hold != null && !hold.escrow.isRivalOf(own)) {
+      hold = hold.next;
+    }
+    return hold != null && hold.escrow.getUnion().changesBlockedWindows;
+  }
+
   /** Returns whether a hold acquires the lease that {@code release} names. */
   boolean acquiresLease(ResolvedEffect release, @Nullable ReservedDecision own) {
     prepareSearch();

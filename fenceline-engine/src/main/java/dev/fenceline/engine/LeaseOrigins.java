@@ -3,10 +3,12 @@ package dev.fenceline.engine;
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.ReasonCode;
+import dev.fenceline.protocol.wire.StoredWindow;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -43,14 +45,30 @@ final class LeaseOrigins {
     ReservedDecision own = state.reservations.findDecision(DecisionIndex.createDecisionId(attempt));
     for (int index = 0; index < effects.size(); index++) {
       ResolvedEffect effect = effects.get(index);
-      if (effect.isRelease()
-          && !isHeld(effect, origins.get(index))
-          && !isAcquireReserved(effect, own)) {
+      FailureReason reason = checkOrigin(effect, origins.get(index), own);
+      if (reason != null) {
         return state.admission.createInfeasibleVote(
-            part, new Feasibility.Failure(effect.index, FailureReason.LEASE_NOT_HELD), own);
+            part, new Feasibility.Failure(effect.index, reason), own);
       }
     }
     return null;
+  }
+
+  private static @Nullable FailureReason checkOrigin(
+      ResolvedEffect effect, long origin, @Nullable ReservedDecision own) {
+    Contention contention = effect.resource.contention;
+    return switch (effect.operation) {
+      case EffectCursor.RELEASE_LEASE ->
+          isHeld(effect, origin) || isAcquireReserved(effect, own)
+              ? null
+              : FailureReason.LEASE_NOT_HELD;
+      case EffectCursor.UNBLOCK_RESOURCE ->
+          isBlocked(effect, origin)
+                  || (contention != null && contention.holds.changesBlockedWindows(own))
+              ? null
+              : FailureReason.NOT_BLOCKED;
+      default -> null;
+    };
   }
 
   /** Sets the origins of the leases that {@code commit} is about to acquire. None is 0. */
@@ -90,6 +108,11 @@ final class LeaseOrigins {
   private static boolean isAcquireReserved(ResolvedEffect release, @Nullable ReservedDecision own) {
     Contention contention = release.resource.contention;
     return contention != null && contention.holds.acquiresLease(release, own);
+  }
+
+  private static boolean isBlocked(ResolvedEffect effect, long origin) {
+    StoredWindow window = effect.resource.blockedWindows.findWindow(effect);
+    return window != null && window.getOrigin() == origin;
   }
 
   private static boolean isHeld(ResolvedEffect release, long origin) {

@@ -140,8 +140,13 @@ final class ResolvedEffect {
     return operation == EffectCursor.RELEASE_LEASE;
   }
 
+  boolean changesBlockedWindows() {
+    return operation == EffectCursor.BLOCK_RESOURCE || operation == EffectCursor.UNBLOCK_RESOURCE;
+  }
+
+  /** Returns whether the effect has an origin. A blocked window counts as a lease here. */
   boolean isLeaseEffect() {
-    return isAcquire() || isRelease();
+    return isAcquire() || isRelease() || operation >= EffectCursor.BLOCK_RESOURCE;
   }
 
   boolean isWrite() {

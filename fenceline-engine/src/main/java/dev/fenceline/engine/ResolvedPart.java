@@ -2,6 +2,7 @@ package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.effect.EffectCursor;
 import java.util.List;
 
 /** A valid part whose effects are bound to cached resources. */
@@ -30,11 +31,11 @@ final class ResolvedPart {
     return count;
   }
 
-  /** Returns the highest end of a lease that the part acquires, or 0. */
+  /** Returns the highest end of a lease that the part acquires or a window that it blocks, or 0. */
   long findLastLeaseEnd() {
     long lastLeaseEnd = 0;
     for (ResolvedEffect effect : effects) {
-      if (effect.isAcquire()) {
+      if (effect.isAcquire() || effect.operation == EffectCursor.BLOCK_RESOURCE) {
         lastLeaseEnd = Math.max(lastLeaseEnd, effect.second);
       }
     }

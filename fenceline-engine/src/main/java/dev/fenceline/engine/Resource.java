@@ -10,8 +10,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cached state of one resource. Its balance and calendar include every commit that this group
- * knows of. Its version and history include only the commits that are applied, and so visible.
+ * The cached state of one resource. Its balance, calendar and blocked windows include every commit
+ * that this group knows of. Its version and history include only the commits that are applied, and
+ * so visible.
  */
 final class Resource extends RowCache.Entry {
   final byte[] name;
@@ -32,6 +33,8 @@ final class Resource extends RowCache.Entry {
 
   /** Null if the resource never had a lease. */
   @Nullable Calendar calendar;
+
+  BlockedWindows blockedWindows = BlockedWindows.NONE;
 
   /** Null if the resource has no unsettled entry and no claim. */
   @Nullable Contention contention;
@@ -58,6 +61,10 @@ final class Resource extends RowCache.Entry {
     return new String(name, StandardCharsets.UTF_8);
   }
 
+  int getByteCount() {
+    return ResourceTable.RESOURCE_BYTES + blockedWindows.getByteCount();
+  }
+
   /** Returns the version that the resource has once its queued commits are applied. */
   long getCommittedVersion() {
     return contention == null ? version : version + contention.queue.getCommitCount();
@@ -81,6 +88,7 @@ final class Resource extends RowCache.Entry {
     long capturedVersion = version;
     long capturedBalance = balance;
     boolean hasCalendar = calendar != null;
+    BlockedWindows capturedWindows = blockedWindows;
     Consumer<ResourceRow.Builder> historyState = history.captureState();
     return writer -> {
       ResourceRow.Builder row =
@@ -88,6 +96,7 @@ final class Resource extends RowCache.Entry {
               .setVersion(capturedVersion)
               .setBalance(capturedBalance)
               .setHasCalendar(hasCalendar);
+      capturedWindows.windows().forEach(row::addBlockedWindows);
       historyState.accept(row);
       writer.put(createRowKey(name), row.build().toByteArray());
     };

@@ -19,6 +19,7 @@ import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.ResourceRow;
+import dev.fenceline.protocol.wire.StoredWindow;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -185,7 +186,7 @@ final class ResourceTable {
     Resource resource = resources.get(name);
     if (resource == null) {
       resource = loadResource(name);
-      cache.addEntry(resource, RESOURCE_BYTES);
+      cache.addEntry(resource, resource.getByteCount());
       resources.put(name, resource);
       if (resources.size() * SLOTS_PER_RESOURCE > slots.length) {
         slots = new Resource[slots.length * 2];
@@ -242,11 +243,23 @@ final class ResourceTable {
         calendar.removeLease();
       }
       case EffectCursor.POST_LEDGER_LINE -> resource.balance += effect.first;
+      case EffectCursor.BLOCK_RESOURCE, EffectCursor.UNBLOCK_RESOURCE ->
+          changeBlockedWindows(effect);
       default -> {
         return;
       }
     }
     markDirty(resource);
+  }
+
+  private void changeBlockedWindows(ResolvedEffect effect) {
+    Resource resource = effect.resource;
+    StoredWindow removed = resource.blockedWindows.findWindow(effect);
+    if (removed != null) {
+      effect.leaseOrigin = removed.getOrigin();
+    }
+    resource.blockedWindows = resource.blockedWindows.applyEffect(effect);
+    cache.resizeEntry(resource, resource.getByteCount());
   }
 
   /** Gives the resource its next version, and returns it. */
@@ -394,6 +407,7 @@ final class ResourceTable {
             this, nameBytes, terminalIndex, new ResourceHistory(nameBytes, historyRows, row));
     resource.version = row.getVersion();
     resource.balance = row.getBalance();
+    resource.blockedWindows = BlockedWindows.fromRows(row.getBlockedWindowsList());
     resource.calendar =
         row.getHasCalendar() ? new Calendar(nameBytes, reader, cache, occupancy) : null;
     return resource;

@@ -17,6 +17,7 @@ final class ResourceUndo {
   /** By start: each lease that a later commit has touched, or empty if it did not exist. */
   private final Map<Long, Optional<LeaseRecord>> earlierLeases = new HashMap<>();
 
+  private final BlockedWindows.Undo windows = new BlockedWindows.Undo();
   private final String name;
   private final long timestamp;
 
@@ -56,6 +57,8 @@ final class ResourceUndo {
         if (cursor.getOperation() == EffectCursor.POST_LEDGER_LINE) {
           balanceChange += cursor.getFirstOperand();
         }
+        windows.addEffect(
+            cursor.getOperation(), cursor.getFirstOperand(), cursor.getSecondOperand());
         addLeaseEffect(
             cursor.getOperation(), cursor.getFirstOperand(), releasedEnd, cursor.getText());
       }
@@ -68,6 +71,7 @@ final class ResourceUndo {
    */
   ResourceAnswer readState(Resource resource, ResourceQuery query, CommitBacklog backlog) {
     for (ResolvedEffect effect : VisibleState.listQueuedEffects(resource, backlog)) {
+      windows.addEffect(effect.operation, effect.first, effect.second);
       addLeaseEffect(effect.operation, effect.first, effect.releasedLeaseEnd, effect.getText());
     }
     int limit = query.getLeaseLimit();
@@ -94,6 +98,7 @@ final class ResourceUndo {
         .setVersion(version)
         .setBalance(VisibleState.readBalance(resource) - balanceChange)
         .addAllLeases(leases.subList(0, Math.min(leases.size(), limit)))
+        .addAllBlockedWindows(windows.listWindows(resource.blockedWindows, query))
         .setHasMoreLeases(leases.size() > limit)
         .build();
   }

@@ -30,7 +30,10 @@ final class VisibleState {
             effect.first, createLease(effect.first, effect.releasedLeaseEnd, effect.getText()));
       }
     }
+    BlockedWindows.Undo windows = new BlockedWindows.Undo();
+    queued.forEach(effect -> windows.addEffect(effect.operation, effect.first, effect.second));
     return ResourceAnswer.newBuilder()
+        .addAllBlockedWindows(windows.listWindows(resource.blockedWindows, query))
         .setVersion(resource.version)
         .setBalance(readBalance(resource))
         .addAllLeases(

@@ -4,23 +4,32 @@ import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.CandidateVote;
 import dev.fenceline.protocol.wire.EffectFailure;
+import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The berth is in group 1, and every home in group 0. */
 class ReplanningTest {
   private static final String BERTH = "T01/z1/berth";
+  private static final Effect BLOCK = new Effect.BlockResource(BERTH, 100, 200);
+  private static final Effect UNBLOCK = new Effect.UnblockResource(BERTH, 100, 200);
+  private static final BlockedWindow WINDOW =
+      BlockedWindow.newBuilder().setStart(100).setEnd(200).build();
 
   private final TestCluster cluster = new TestCluster(Map.of(), 1);
   private final TestGroup participant = cluster.getGroup(1);
@@ -79,10 +88,66 @@ class ReplanningTest {
   }
 
   @Test
+  void keepsExistingLeasesAndRefusesNewOnesInABlockedWindow() {
+    commitEffects(acquireLease(BERTH, 110, 120));
+    commitEffects(BLOCK);
+    assertThat(participant.readResource(BERTH).getLeasesCount()).isOne();
+    assertThat(participant.readResource(BERTH).getBlockedWindowsList()).containsExactly(WINDOW);
+
+    EffectFailure failure = findFailure(acquireLease(BERTH, 199, 300));
+    assertThat(failure.getReason()).isEqualTo(FailureReason.RESOURCE_BLOCKED);
+    assertThat(failure.getBlockedWindow()).isEqualTo(WINDOW);
+    assertThat(findFailure(BLOCK).getReason()).isEqualTo(FailureReason.ALREADY_BLOCKED);
+    assertThat(findFailure(new Effect.UnblockResource(BERTH, 100, 150)).getReason())
+        .isEqualTo(FailureReason.NOT_BLOCKED);
+    assertThat(findFailure(UNBLOCK, BLOCK, acquireLease(BERTH, 150, 160)).getBlockedWindow())
+        .isEqualTo(WINDOW);
+
+    commitEffects(
+        releaseLease(BERTH, 110), acquireLease(BERTH, 0, 100), acquireLease(BERTH, 200, 300));
+    commitEffects(UNBLOCK, acquireLease(BERTH, 100, 200));
+    assertThat(participant.readResource(BERTH).getBlockedWindowsList()).isEmpty();
+  }
+
+  @Test
+  void blocksNoWindowUnderAReservedAcquisition() {
+    Attempt booking = cluster.createAttempt(acquireLease(BERTH, 110, 120));
+    TestGroup.Reply vote = cluster.reserveAttempt(1, booking);
+
+    assertThat(castVote(BLOCK).getStatus()).isEqualTo(CandidateStatus.BLOCKED);
+    commitReserved(booking, vote);
+    assertThat(participant.readResource(BERTH).getLeasesCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decidesNothingThatDependsOnAReservedChangeOfTheWindows(boolean isBlocked) {
+    if (isBlocked) {
+      commitEffects(BLOCK);
+    }
+    castVote(isBlocked ? UNBLOCK : BLOCK);
+
+    assertThat(List.of(acquireLease(BERTH, 110, 120), BLOCK, UNBLOCK))
+        .map(effect -> castVote(effect).getStatus())
+        .containsOnly(CandidateStatus.BLOCKED);
+  }
+
+  @Test
+  void limitsTheBlockedWindowsOfAResource() {
+    commitEffects(
+        IntStream.range(0, Limits.MAX_BLOCKED_WINDOWS)
+            .mapToObj(start -> new Effect.BlockResource(BERTH, start, 1000))
+            .toArray(Effect[]::new));
+
+    assertThat(findFailure(BLOCK).getReason()).isEqualTo(FailureReason.TOO_MANY_BLOCKED_WINDOWS);
+    commitEffects(new Effect.UnblockResource(BERTH, 0, 1000), BLOCK);
+  }
+
+  @Test
   void refusesTheNewOperationsUnderVersion3() {
     participant.rules = RulesVersion.V3;
 
-    assertThat(List.of(releaseWithEnd(0, 10)))
+    assertThat(List.of(releaseWithEnd(0, 10), BLOCK, UNBLOCK))
         .map(effect -> cluster.reserveAttempt(1, cluster.createAttempt(effect)).getReleaseReason())
         .containsOnly(ReleaseReason.INVALID_ATTEMPT);
   }

@@ -106,6 +106,9 @@ public final class InputRules {
     if (effect instanceof Effect.AcquireLease lease) {
       throwIfPresent(describeLease(lease.resource(), lease.start(), lease.holder()));
       throwIfPresent(describeTime("end", lease.end()));
+    } else if (effect instanceof Effect.WindowEffect window) {
+      throwIfPresent(
+          describeResource(window.resource()).or(() -> describeTime("end", window.end())));
     } else if (!(effect instanceof Effect.ReleaseLease)) {
       Optional<String> error = describeResource(effect.resource());
       if (error.isPresent()
@@ -118,6 +121,9 @@ public final class InputRules {
 
   /** Names the feature of protocol version 4 that {@code effect} uses, or returns null. */
   public static @Nullable String findVersion4Feature(Effect effect) {
+    if (effect instanceof Effect.WindowEffect) {
+      return "a blocked window";
+    }
     return effect instanceof Effect.ReleaseLease release && release.end().isPresent()
         ? "release_lease with an end"
         : null;

@@ -9,6 +9,10 @@ public final class Limits {
   public static final int MAX_TIMESTAMP_WINDOW_MS = 60_000;
   public static final int MAX_NAME_BYTES = 128;
   public static final int MAX_TEXT_BYTES = 1024;
+
+  /** The blocked windows of one resource. They are stored in its row, and read in one answer. */
+  public static final int MAX_BLOCKED_WINDOWS = 128;
+
   public static final int MAX_PAGE_SIZE = 1000;
 
   /** A replica's page of a snapshot ends with the resource that reaches one of these counts. */

@@ -6,6 +6,7 @@ import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.json.EffectJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -269,6 +270,10 @@ final class EffectStore implements AutoCloseable {
       return Map.of("op", "release_lease", "text", lease.holder(), "lease_start", lease.start());
     } else if (effect instanceof Effect.PostLedgerLine line) {
       return Map.of("op", "post_ledger_line", "text", line.memo(), "amount", line.amount());
+    } else if (effect instanceof Effect.WindowEffect window) {
+      String operation = EffectJson.getOperationName(window);
+      return Map.of(
+          "op", operation, "text", "", "lease_start", window.start(), "lease_end", window.end());
     }
     String state = skipsCommand ? "UNKNOWN" : "PENDING";
     String text = ((Effect.ExternalCommand) effect).command();

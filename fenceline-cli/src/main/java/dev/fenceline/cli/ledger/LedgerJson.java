@@ -66,6 +66,12 @@ final class LedgerJson {
           .put("end", lease.getEnd())
           .put("holder", lease.getHolder());
     }
+    ArrayNode windows = json.putArray("blocked_windows");
+    answer
+        .getBlockedWindowsList()
+        .forEach(
+            window ->
+                windows.addObject().put("start", window.getStart()).put("end", window.getEnd()));
     return json.put("has_more", answer.getHasMoreLeases());
   }
 

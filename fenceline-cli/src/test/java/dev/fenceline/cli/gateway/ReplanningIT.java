@@ -104,6 +104,33 @@ class ReplanningIT {
     assertThat(parseEffects(lookUpEffects("extension").get("effects"))).startsWith(release);
   }
 
+  @Test
+  void closesAWindowOfABookedCrane() throws Exception {
+    String crane = remoteZone + "/crane";
+    String path = "/v1/resources/" + crane;
+    commitEffects("lift", new Effect.AcquireLease(crane, 100, 200, "vessel"));
+    commitEffects(
+        "breakdown",
+        new Effect.BlockResource(crane, 150, 400),
+        new Effect.BlockResource(crane, 160, 170));
+
+    assertThat(gateway.getJson(path).get("leases")).hasSize(1);
+    assertThat(gateway.getJson(path + "?from=170").get("blocked_windows"))
+        .hasToString("[{\"start\":150,\"end\":400}]");
+    assertThat(gateway.getJson(path + "/free-windows?from=0&to=500").get("windows"))
+        .hasToString("[{\"start\":0,\"end\":100},{\"start\":400,\"end\":500}]");
+    Effect lease = new Effect.AcquireLease(crane, 300, 350, "other");
+    assertThat(
+            gateway
+                .postJson("/v1/decisions/commit", createCommit("refused", lease), 200)
+                .at("/failures/0/blocked_window/end")
+                .asLong())
+        .isEqualTo(400);
+
+    commitEffects("reopening", new Effect.UnblockResource(crane, 150, 400), lease);
+    runCommand("external", "status", "--directory", root).getOutput();
+  }
+
   private JsonNode runDecisionCommand(String command, String name, String option) throws Exception {
     return runCommand(
             "decision", command, "--directory", root, "--home", home, "--name", name, option)

@@ -2,6 +2,7 @@ package dev.fenceline.client.stream;
 
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.delivery.Delivery;
@@ -12,6 +13,7 @@ import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.GroupTimeAnswer;
 import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.protocol.wire.LeaseRecord;
@@ -22,11 +24,14 @@ import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.protocol.wire.RestoredReservations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,8 +48,13 @@ public final class StateCopier {
 
   private static final int LEASE_BYTES = 128;
 
+  private static final Comparator<TimeWindow> WINDOW_ORDER =
+      Comparator.comparingLong(TimeWindow::start).thenComparingLong(TimeWindow::end);
+
   private static final class CopiedResource {
     final NavigableMap<Long, ResourceState.Lease> leasesByStart = new TreeMap<>();
+
+    final Set<TimeWindow> blockedWindows = new TreeSet<>(WINDOW_ORDER);
 
     /** The version at which {@code balance} was read. */
     long readVersion;
@@ -52,7 +62,10 @@ public final class StateCopier {
     long version;
     long balance;
 
-    /** Lease effects are idempotent, so they apply whichever version each page was read at. */
+    /**
+     * Effects on leases and windows are idempotent, so they apply whichever version each page was
+     * read at.
+     */
     void replayEffect(DeliveredEffect delivered) {
       version = Math.max(version, delivered.version());
       if (delivered.effect() instanceof Effect.AcquireLease lease) {
@@ -60,6 +73,10 @@ public final class StateCopier {
             lease.start(), new ResourceState.Lease(lease.start(), lease.end(), lease.holder()));
       } else if (delivered.effect() instanceof Effect.ReleaseLease release) {
         leasesByStart.remove(release.start());
+      } else if (delivered.effect() instanceof Effect.BlockResource block) {
+        blockedWindows.add(new TimeWindow(block.start(), block.end()));
+      } else if (delivered.effect() instanceof Effect.UnblockResource unblock) {
+        blockedWindows.remove(new TimeWindow(unblock.start(), unblock.end()));
       } else if (delivered.effect() instanceof Effect.PostLedgerLine line
           && delivered.version() > readVersion) {
         balance += line.amount();
@@ -138,6 +155,7 @@ public final class StateCopier {
                     resource.balance,
                     List.copyOf(resource.leasesByStart.values()),
                     false,
+                    List.copyOf(resource.blockedWindows),
                     Optional.empty())));
     return new Copy(
         new StateCopy(
@@ -174,10 +192,14 @@ public final class StateCopier {
                   RESOURCE_BYTES
                       + name.length()
                       + page.getSerializedSize()
-                      + (long) page.getLeasesCount() * LEASE_BYTES);
+                      + (long) (page.getLeasesCount() + page.getBlockedWindowsCount())
+                          * LEASE_BYTES);
               resource.readVersion = page.getVersion();
               resource.version = page.getVersion();
               resource.balance = page.getBalance();
+              for (BlockedWindow window : page.getBlockedWindowsList()) {
+                resource.blockedWindows.add(new TimeWindow(window.getStart(), window.getEnd()));
+              }
               for (LeaseRecord lease : page.getLeasesList()) {
                 resource.leasesByStart.put(
                     lease.getStart(),

@@ -113,6 +113,7 @@ public final class ResultJson {
             .put("version", state.version())
             .put("balance", state.balance());
     json.set("leases", formatList(state.leases(), ResultJson::formatLease));
+    json.set("blocked_windows", formatList(state.blockedWindows(), ResultJson::formatWindow));
     return json.put("has_more_leases", state.hasMoreLeases());
   }
 
@@ -224,6 +225,7 @@ public final class ResultJson {
     failure
         .conflictingLease()
         .ifPresent(lease -> json.set("conflicting_lease", formatLease(lease)));
+    failure.blockedWindow().ifPresent(window -> json.set("blocked_window", formatWindow(window)));
     return json;
   }
 

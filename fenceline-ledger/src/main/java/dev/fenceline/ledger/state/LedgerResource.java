@@ -1,6 +1,7 @@
 package dev.fenceline.ledger.state;
 
 import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
@@ -8,16 +9,26 @@ import dev.fenceline.protocol.wire.ResourceQuery;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One resource's version, balance and leases, as its delivered effects determine them. */
 public final class LedgerResource {
+  /** Set in a stored version if blocked windows follow it, which needs protocol version 4. */
+  private static final long HAS_BLOCKED_WINDOWS = Long.MIN_VALUE;
+
   private final String name;
   private final int index;
   final LeaseCalendar calendar;
   long version;
   long balance;
+
+  /** Immutable, so that a copy shares it. Ordered by start and then by end. */
+  private List<BlockedWindow> blockedWindows = List.of();
+
   private CommitPosition lastCommit = CommitPosition.START;
 
   /** That of {@code lastCommit}, which is rarely in the CPU's cache. */
@@ -79,7 +90,30 @@ public final class LedgerResource {
         .setBalance(balance)
         .addAllLeases(leases.subList(0, Math.min(limit, leases.size())))
         .setHasMoreLeases(leases.size() > limit)
+        .addAllBlockedWindows(listBlockedWindows(query.getFrom(), query.getTo()))
         .build();
+  }
+
+  /** Lists the blocked windows that overlap {@code [from, to)}. */
+  List<BlockedWindow> listBlockedWindows(long from, long to) {
+    return blockedWindows.isEmpty()
+        ? blockedWindows
+        : blockedWindows.stream()
+            .filter(window -> Math.max(from, window.getStart()) < Math.min(to, window.getEnd()))
+            .toList();
+  }
+
+  /** Adds or removes a blocked window, and returns whether that has changed anything. */
+  boolean setBlocked(long start, long end, boolean isBlocked) {
+    BlockedWindow window = BlockedWindow.newBuilder().setStart(start).setEnd(end).build();
+    var windows =
+        new TreeSet<>(
+            Comparator.comparingLong(BlockedWindow::getStart)
+                .thenComparingLong(BlockedWindow::getEnd));
+    windows.addAll(blockedWindows);
+    boolean isChanged = isBlocked ? windows.add(window) : windows.remove(window);
+    blockedWindows = List.copyOf(windows);
+    return isChanged;
   }
 
   /** Remembers the words that identify a short zone and name, so that a look-up reads no array. */
@@ -125,6 +159,7 @@ public final class LedgerResource {
     copy.calendar.copyFrom(calendar);
     copy.version = version;
     copy.balance = balance;
+    copy.blockedWindows = blockedWindows;
     copy.setLastCommit(lastCommit);
     return copy;
   }
@@ -138,7 +173,14 @@ public final class LedgerResource {
 
   /** Writes everything but the name, the index and the calendar. */
   void writeHeader(DataOutput output) throws IOException {
-    output.writeLong(version);
+    output.writeLong(blockedWindows.isEmpty() ? version : version | HAS_BLOCKED_WINDOWS);
+    if (!blockedWindows.isEmpty()) {
+      output.writeShort(blockedWindows.size());
+      for (BlockedWindow window : blockedWindows) {
+        output.writeLong(window.getStart());
+        output.writeLong(window.getEnd());
+      }
+    }
     output.writeLong(balance);
     output.writeLong(lastCommit.timestamp());
     byte[] decision = lastCommit.decision().toByteArray();
@@ -147,7 +189,14 @@ public final class LedgerResource {
   }
 
   void readHeader(DataInput input) throws IOException {
-    version = input.readLong();
+    long storedVersion = input.readLong();
+    version = storedVersion & ~HAS_BLOCKED_WINDOWS;
+    List<BlockedWindow> windows = new ArrayList<>();
+    for (int count = storedVersion == version ? 0 : input.readUnsignedShort(); count > 0; count--) {
+      windows.add(
+          BlockedWindow.newBuilder().setStart(input.readLong()).setEnd(input.readLong()).build());
+    }
+    blockedWindows = List.copyOf(windows);
     balance = input.readLong();
     long timestamp = input.readLong();
     byte[] decision = new byte[input.readUnsignedShort()];

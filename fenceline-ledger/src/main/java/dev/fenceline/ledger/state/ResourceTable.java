@@ -89,6 +89,9 @@ public final class ResourceTable {
     LedgerResource resource = resources.openResource(state.resource());
     resource.version = state.version();
     resource.balance = state.balance();
+    state
+        .blockedWindows()
+        .forEach(window -> resource.setBlocked(window.start(), window.end(), true));
     for (ResourceState.Lease lease : state.leases()) {
       byte[] holder = lease.holder().getBytes(StandardCharsets.UTF_8);
       if (!resource.calendar.addLease(lease.start(), lease.end(), holder, 0, holder.length)) {
@@ -161,16 +164,32 @@ public final class ResourceTable {
     long first = cursor.getFirstOperand();
     long second = cursor.getSecondOperand();
     return switch (cursor.getOperation()) {
-      case EffectCursor.ACQUIRE_LEASE ->
-          resource.calendar.addLease(
-                  first, second, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
+      case EffectCursor.ACQUIRE_LEASE -> acquireLease(resource, cursor);
+      case EffectCursor.BLOCK_RESOURCE ->
+          resource.setBlocked(first, second, true)
               ? null
-              : "double booking of the window start=%d end=%d".formatted(first, second);
+              : "the window start=%d end=%d is already blocked".formatted(first, second);
+      case EffectCursor.UNBLOCK_RESOURCE ->
+          resource.setBlocked(first, second, false) || resource.isPartial
+              ? null
+              : "the window start=%d end=%d is not blocked".formatted(first, second);
       case EffectCursor.RELEASE_LEASE -> releaseLease(resource, cursor);
       case EffectCursor.POST_LEDGER_LINE -> postLine(resource, first, second);
       case EffectCursor.EXTERNAL_COMMAND -> null;
       default -> "expect_version has a version of its own";
     };
+  }
+
+  private static @Nullable String acquireLease(LedgerResource resource, EffectCursor cursor) {
+    long start = cursor.getFirstOperand();
+    long end = cursor.getSecondOperand();
+    if (!resource.listBlockedWindows(start, end).isEmpty()) {
+      return "the lease start=%d end=%d overlaps a blocked window".formatted(start, end);
+    }
+    return resource.calendar.addLease(
+            start, end, cursor.getPart(), cursor.getTextOffset(), cursor.getTextLength())
+        ? null
+        : "double booking of the window start=%d end=%d".formatted(start, end);
   }
 
   private static @Nullable String releaseLease(LedgerResource resource, EffectCursor cursor) {

@@ -65,6 +65,28 @@ final class ResourceTableTest {
   }
 
   @Test
+  void keepsABlockedWindowAcrossASnapshot(@TempDir Path directory) throws IOException {
+    String name = "T01/quay/crane";
+    List<String> violations = new ArrayList<>();
+    try (var resources = new ResourceMap(10_000, directory.resolve("spilled"));
+        var reloaded = new ResourceMap(10_000, directory.resolve("reloaded"))) {
+      ResourceTable table = new ResourceTable(resources);
+      table.applyBranch(
+          createBranch(List.of(new Effect.BlockResource(name, 0, 10)), 1), violations::add);
+      reloadSnapshot(resources.createCopy(), reloaded, directory);
+      ResourceTable restarted = new ResourceTable(reloaded);
+      assertThat(readResource(restarted, name)).isEqualTo(readResource(table, name));
+
+      Effect lease = new Effect.AcquireLease(name, 5, 20, "vessel");
+      restarted.applyBranch(
+          createBranch(List.of(lease, new Effect.UnblockResource(name, 0, 10), lease), 2),
+          violations::add);
+    }
+
+    assertThat(violations).singleElement().asString().contains("overlaps a blocked window");
+  }
+
+  @Test
   void boundsTheHeapOfIdleResources(@TempDir Path directory) {
     try (var resources = new ResourceMap(10_000, directory.resolve("spilled"))) {
       ResourceTable table = new ResourceTable(resources);

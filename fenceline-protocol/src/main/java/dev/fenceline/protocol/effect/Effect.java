@@ -76,6 +76,29 @@ public sealed interface Effect {
     }
   }
 
+  /** An effect whose only operand is the half-open window {@code [start, end)}, in Unix seconds. */
+  sealed interface WindowEffect extends Effect {
+    long start();
+
+    long end();
+  }
+
+  /** Makes new leases that overlap the window fail. Existing leases stay. */
+  record BlockResource(String resource, long start, long end) implements WindowEffect {
+    public BlockResource {
+      Names.checkResource(resource);
+      checkWindow("blocked", start, end);
+    }
+  }
+
+  /** Removes the blocked window that has exactly this start and end. */
+  record UnblockResource(String resource, long start, long end) implements WindowEffect {
+    public UnblockResource {
+      Names.checkResource(resource);
+      checkWindow("blocked", start, end);
+    }
+  }
+
   private static void checkWindow(String kind, long start, long end) {
     if (start >= end) {
       throw new IllegalArgumentException(

@@ -46,7 +46,13 @@ public final class EffectCursor {
   /** A {@link #RELEASE_LEASE} with an end. This and the later operations need rules version 4. */
   static final int RELEASE_WITH_END = 7;
 
-  public static final int LAST_OPERATION = RELEASE_WITH_END;
+  /** Operands: start, end. */
+  public static final int BLOCK_RESOURCE = 8;
+
+  /** Operands: start, end. */
+  public static final int UNBLOCK_RESOURCE = 9;
+
+  public static final int LAST_OPERATION = UNBLOCK_RESOURCE;
 
   /** A part has at most one record for each effect of a branch. */
   public static final int MAX_EFFECT_COUNT = 2 * Limits.MAX_EFFECTS_PER_BRANCH;
@@ -278,8 +284,9 @@ public final class EffectCursor {
       return false;
     }
     secondOperand += firstOperand;
-    operation = RELEASE_LEASE;
-    return firstOperand < secondOperand && hasValidOperands();
+    operation = hasExpectedEnd() ? RELEASE_LEASE : operation;
+    return firstOperand < secondOperand
+        && (hasExpectedEnd() ? hasValidOperands() : textLength == 0);
   }
 
   private boolean hasValidOperands() {

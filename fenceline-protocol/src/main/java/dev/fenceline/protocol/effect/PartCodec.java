@@ -102,6 +102,10 @@ public final class PartCodec {
       case EffectCursor.POST_LEDGER_LINE ->
           new Effect.PostLedgerLine(resource, first, cursor.getSecondOperand(), cursor.getText());
       case EffectCursor.EXTERNAL_COMMAND -> new Effect.ExternalCommand(resource, cursor.getText());
+      case EffectCursor.BLOCK_RESOURCE ->
+          new Effect.BlockResource(resource, first, cursor.getSecondOperand());
+      case EffectCursor.UNBLOCK_RESOURCE ->
+          new Effect.UnblockResource(resource, first, cursor.getSecondOperand());
       default -> new Effect.ExpectVersion(resource, first);
     };
   }

@@ -80,6 +80,12 @@ public final class PartWriter {
     } else if (effect instanceof Effect.ExternalCommand command) {
       operation = EffectCursor.EXTERNAL_COMMAND;
       textOffset = findOrAddText(command.command());
+    } else if (effect instanceof Effect.WindowEffect window) {
+      operation = getOperation(window);
+      textOffset = findOrAddText("");
+      first = window.start();
+      second = window.end() - window.start();
+      secondWidth = computeWidth(second);
     } else {
       operation = EffectCursor.EXPECT_VERSION;
       textOffset = findOrAddText("");
@@ -183,6 +189,12 @@ public final class PartWriter {
     }
     entries[entryCount++] = fingerprint << 32 | offset;
     return offset;
+  }
+
+  private static int getOperation(Effect.WindowEffect effect) {
+    return effect instanceof Effect.BlockResource
+        ? EffectCursor.BLOCK_RESOURCE
+        : EffectCursor.UNBLOCK_RESOURCE;
   }
 
   /** Returns the fewest bytes that hold {@code value} in two's complement; 0 for 0. */

@@ -25,12 +25,17 @@ import java.util.regex.Pattern;
  * IllegalArgumentException} that names the cause.
  */
 public final class EffectJson {
+  private interface WindowConstructor {
+    Effect createEffect(String resource, long start, long end);
+  }
+
   private static final List<String> LEASE_FIELDS =
       List.of("op", "resource", "start", "end", "holder");
   private static final List<String> LEDGER_FIELDS =
       List.of("op", "resource", "amount", "min_balance", "memo");
   private static final List<String> COMMAND_FIELDS = List.of("op", "resource", "command");
   private static final List<String> VERSION_FIELDS = List.of("op", "resource", "version");
+  private static final List<String> WINDOW_FIELDS = List.of("op", "resource", "start", "end");
   private static final List<String> BRANCH_FIELDS = List.of("effects");
 
   /**
@@ -119,11 +124,20 @@ public final class EffectJson {
     } else if (effect instanceof Effect.ExternalCommand command) {
       startEffect(output, "external_command", effect);
       output.writeStringField("command", command.command());
+    } else if (effect instanceof Effect.WindowEffect window) {
+      startEffect(output, getOperationName(window), effect);
+      output.writeNumberField("start", window.start());
+      output.writeNumberField("end", window.end());
     } else {
       startEffect(output, "expect_version", effect);
       output.writeNumberField("version", ((Effect.ExpectVersion) effect).version());
     }
     output.writeEndObject();
+  }
+
+  /** Returns the value of the field {@code op}. */
+  public static String getOperationName(Effect.WindowEffect effect) {
+    return effect instanceof Effect.BlockResource ? "block_resource" : "unblock_resource";
   }
 
   /** Parses a time in Unix seconds or in ISO 8601 with an offset. */
@@ -186,13 +200,23 @@ public final class EffectJson {
       case "expect_version" ->
           new Effect.ExpectVersion(
               fields.checkNames(VERSION_FIELDS).getText("resource"), fields.getLong("version"));
+      case "block_resource" -> parseWindow(fields, allowsIsoTimes, Effect.BlockResource::new);
+      case "unblock_resource" -> parseWindow(fields, allowsIsoTimes, Effect.UnblockResource::new);
       default ->
           throw new IllegalArgumentException(
               "unknown op "
                   + Names.quote(operation)
-                  + "; expected acquire_lease, release_lease, post_ledger_line, external_command"
-                  + " or expect_version");
+                  + "; expected acquire_lease, release_lease, post_ledger_line, external_command,"
+                  + " expect_version, block_resource or unblock_resource");
     };
+  }
+
+  private static Effect parseWindow(
+      JsonFields fields, boolean allowsIsoTimes, WindowConstructor constructor) {
+    return constructor.createEffect(
+        fields.checkNames(WINDOW_FIELDS).getText("resource"),
+        parseTime(fields, "start", allowsIsoTimes),
+        parseTime(fields, "end", allowsIsoTimes));
   }
 
   private static long parseTime(JsonFields fields, String name, boolean allowsIsoTimes) {

@@ -45,6 +45,10 @@ class PartCodecTest {
                 new Effect.ReleaseLease(
                     resource, Long.MIN_VALUE, Math.max(value, Long.MIN_VALUE + 1), "é"),
                 new Effect.PostLedgerLine(resource, ~value, value, "m".repeat(shift * 16)),
+                new Effect.BlockResource(
+                    resource, Long.MIN_VALUE, Math.max(value, Long.MIN_VALUE + 1)),
+                new Effect.UnblockResource(
+                    resource, Math.min(value, Long.MAX_VALUE - 1), Long.MAX_VALUE),
                 new Effect.ExternalCommand("a/b/c", "é"),
                 new Effect.ExpectVersion(resource, value & Long.MAX_VALUE));
         assertThat(PartCodec.decodePart(PartCodec.encodePart(effects))).isEqualTo(effects);

@@ -87,6 +87,11 @@ final class Calls {
               .setEnd(lease.end())
               .setHolder(lease.holder()));
     }
+    state
+        .blockedWindows()
+        .forEach(
+            window ->
+                answer.addBlockedWindowsBuilder().setStart(window.start()).setEnd(window.end()));
     return answer.build();
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.json.EffectJson;
+import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryRecord;
@@ -103,6 +104,16 @@ final class CallEncoder implements CallWriter {
       output.writeEndObject();
     }
     output.writeEndArray();
+    if (answer.getBlockedWindowsCount() > 0) {
+      output.writeArrayFieldStart("blocked_windows");
+      for (BlockedWindow window : answer.getBlockedWindowsList()) {
+        output.writeStartObject();
+        output.writeNumberField("start", window.getStart());
+        output.writeNumberField("end", window.getEnd());
+        output.writeEndObject();
+      }
+      output.writeEndArray();
+    }
     output.writeBooleanField("has_more", answer.getHasMoreLeases());
   }
 

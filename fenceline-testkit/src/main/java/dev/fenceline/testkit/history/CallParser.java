@@ -8,6 +8,7 @@ import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.JsonFields;
+import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.HistoryAnswer;
@@ -86,6 +87,10 @@ public final class CallParser {
             .setVersion(fields.getLong("version"))
             .setBalance(fields.getLong("balance"))
             .addAllLeases(fields.getList("leases", CallParser::parseLease))
+            .addAllBlockedWindows(
+                fields.hasField("blocked_windows")
+                    ? fields.getList("blocked_windows", CallParser::parseWindow)
+                    : List.of())
             .setHasMoreLeases(fields.getBoolean("has_more"))
             .build();
     return new Call.ReadResource(span, query, answer, "");
@@ -107,6 +112,14 @@ public final class CallParser {
             .setHasMore(fields.getBoolean("has_more"))
             .build();
     return new Call.ReadHistory(span, query, answer, "");
+  }
+
+  private static BlockedWindow parseWindow(JsonNode value) {
+    JsonFields fields = new JsonFields(value);
+    return BlockedWindow.newBuilder()
+        .setStart(fields.getLong("start"))
+        .setEnd(fields.getLong("end"))
+        .build();
   }
 
   private static LeaseRecord parseLease(JsonNode value) {

@@ -1,6 +1,8 @@
 package dev.fenceline.testkit.workload;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.Effect;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -34,6 +36,7 @@ public final class SerialReference {
 
   private static final class Resource {
     final TreeMap<Long, Effect.AcquireLease> leases = new TreeMap<>();
+    final Set<TimeWindow> blockedWindows = new HashSet<>();
     long balance;
     long version;
   }
@@ -108,7 +111,9 @@ public final class SerialReference {
     switch (effect) {
       case Effect.AcquireLease lease -> {
         Map.Entry<Long, Effect.AcquireLease> previous = resource.leases.lowerEntry(lease.end());
-        if (previous != null && previous.getValue().end() > lease.start()) {
+        if ((previous != null && previous.getValue().end() > lease.start())
+            || resource.blockedWindows.stream()
+                .anyMatch(window -> window.start() < lease.end() && lease.start() < window.end())) {
           return false;
         }
         resource.leases.put(lease.start(), lease);
@@ -136,6 +141,21 @@ public final class SerialReference {
       }
       case Effect.ExpectVersion expectation -> {
         return resource.version == expectation.version();
+      }
+      case Effect.BlockResource block -> {
+        TimeWindow window = new TimeWindow(block.start(), block.end());
+        if (resource.blockedWindows.size() == Limits.MAX_BLOCKED_WINDOWS
+            || !resource.blockedWindows.add(window)) {
+          return false;
+        }
+        undoLog.push(() -> resource.blockedWindows.remove(window));
+      }
+      case Effect.UnblockResource unblock -> {
+        TimeWindow window = new TimeWindow(unblock.start(), unblock.end());
+        if (!resource.blockedWindows.remove(window)) {
+          return false;
+        }
+        undoLog.push(() -> resource.blockedWindows.add(window));
       }
       case Effect.ExternalCommand _ -> {}
     }

@@ -90,6 +90,10 @@ final class TraceParser {
               start + offset,
               end.isPresent() ? OptionalLong.of(end.getAsLong() + offset) : end,
               mapName.apply(holder));
+      case Effect.BlockResource(String resource, long start, long end) ->
+          new Effect.BlockResource(mapName.apply(resource), start + offset, end + offset);
+      case Effect.UnblockResource(String resource, long start, long end) ->
+          new Effect.UnblockResource(mapName.apply(resource), start + offset, end + offset);
       default -> effect;
     };
   }
@@ -114,6 +118,7 @@ final class TraceParser {
         switch (effect) {
           case Effect.AcquireLease lease -> lease.end();
           case Effect.ReleaseLease lease -> lease.end().orElse(lease.start());
+          case Effect.WindowEffect window -> window.end();
           default -> 0;
         };
     if (latestTime > MAX_LEASE_TIME) {

@@ -96,6 +96,28 @@ final class CompensationScenarioTest {
     assertThat(compensateDecision("first").status()).isEqualTo(REVERSED);
   }
 
+  @Test
+  void restoresALeaseInTheWindowThatTheOriginalBlocked() {
+    commitEffects("booking", acquireLease(BERTH, 100, 200));
+    commitEffects("closure", new Effect.BlockResource(BERTH, 0, 900), releaseLease(BERTH));
+
+    assertThat(compensateDecision("closure").status()).isEqualTo(REVERSED);
+    assertThat(scenario.readHolders(0, 1)).hasSize(1);
+  }
+
+  @Test
+  void keepsALaterBlockOfTheSameWindow() {
+    commitEffects("first", new Effect.BlockResource(BERTH, 0, 900));
+    commitEffects("reopening", new Effect.UnblockResource(BERTH, 0, 900));
+    commitEffects("later", new Effect.BlockResource(BERTH, 0, 900));
+    assertThat(compensateDecision("first").failure().orElseThrow().reason())
+        .isEqualTo(FailureReason.NOT_BLOCKED);
+
+    for (String name : List.of("later", "reopening", "first")) {
+      assertThat(compensateDecision(name).status()).as(name).isEqualTo(REVERSED);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void reversesALargestPartInWhichEveryAmountIsTheLowest(int group) {

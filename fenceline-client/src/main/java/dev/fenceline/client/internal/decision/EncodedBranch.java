@@ -6,11 +6,13 @@ import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.Speculation;
+import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.internal.group.GroupView;
 import dev.fenceline.client.internal.group.Submission;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.EffectList;
 import dev.fenceline.protocol.effect.PartRecords;
+import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
@@ -161,21 +163,27 @@ final class EncodedBranch {
     int remaining = failure.getEffectIndex();
     for (int index = 0; index < partIndexes.length && remaining >= 0; index++) {
       if (parts.get(partIndexes[index]).group == group && remaining-- == 0) {
-        LeaseRecord lease = failure.getConflictingLease();
-        return Optional.of(
-            new Infeasibility(
-                id,
-                index,
-                getEffects().get(index),
-                failure.getReason(),
-                failure.hasConflictingLease()
-                    ? Optional.of(
-                        new ResourceState.Lease(
-                            lease.getStart(), lease.getEnd(), lease.getHolder()))
-                    : Optional.empty()));
+        return Optional.of(createInfeasibility(index, failure));
       }
     }
     return Optional.empty();
+  }
+
+  private Infeasibility createInfeasibility(int effectIndex, EffectFailure failure) {
+    LeaseRecord lease = failure.getConflictingLease();
+    BlockedWindow window = failure.getBlockedWindow();
+    return new Infeasibility(
+        id,
+        effectIndex,
+        getEffects().get(effectIndex),
+        failure.getReason(),
+        failure.hasConflictingLease()
+            ? Optional.of(
+                new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()))
+            : Optional.empty(),
+        window.getStart() < window.getEnd()
+            ? Optional.of(new TimeWindow(window.getStart(), window.getEnd()))
+            : Optional.empty());
   }
 
   EffectList getEffects() {

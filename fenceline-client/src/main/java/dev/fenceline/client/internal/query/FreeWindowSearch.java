@@ -4,6 +4,7 @@ import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -41,9 +42,9 @@ final class FreeWindowSearch {
 
   private CompletableFuture<FreeWindowPage> scanLeases(TimeWindow window, ResourceState state) {
     long start = window.start();
-    for (ResourceState.Lease lease : state.leases()) {
-      addGap(start, lease.start());
-      start = lease.end();
+    for (TimeWindow occupied : listOccupiedWindows(window, state)) {
+      addGap(start, occupied.start());
+      start = Math.max(start, occupied.end());
       if (start >= window.end()) {
         return completePage(state, OptionalLong.empty());
       }
@@ -56,6 +57,20 @@ final class FreeWindowSearch {
     }
     addGap(start, window.end());
     return completePage(state, OptionalLong.empty());
+  }
+
+  /** Merges the leases with the blocked windows that start before the page of leases ends. */
+  private static List<TimeWindow> listOccupiedWindows(TimeWindow window, ResourceState state) {
+    List<TimeWindow> occupied = new ArrayList<>();
+    state.leases().forEach(lease -> occupied.add(new TimeWindow(lease.start(), lease.end())));
+    long pageEnd = state.hasMoreLeases() ? occupied.get(occupied.size() - 1).end() : window.end();
+    for (TimeWindow blocked : state.blockedWindows()) {
+      if (blocked.start() < pageEnd) {
+        occupied.add(blocked);
+      }
+    }
+    occupied.sort(Comparator.comparingLong(TimeWindow::start));
+    return occupied;
   }
 
   private void addGap(long start, long end) {

@@ -109,6 +109,9 @@ public final class Queries {
                     new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()))
             .toList(),
         answer.getHasMoreLeases(),
+        answer.getBlockedWindowsList().stream()
+            .map(window -> new TimeWindow(window.getStart(), window.getEnd()))
+            .toList(),
         certificate);
   }
 

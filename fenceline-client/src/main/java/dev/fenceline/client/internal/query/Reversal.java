@@ -6,6 +6,7 @@ import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 
@@ -52,6 +53,18 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
         if (!steps.removeIf(step -> step.effect().equals(lease.withoutEnd()))) {
           steps.add(new Step(inverse, version, origin));
         }
+      } else if (effect instanceof Effect.BlockResource block) {
+        steps.add(
+            new Step(
+                new Effect.UnblockResource(resource, block.start(), block.end()), version, origin));
+      } else if (effect instanceof Effect.UnblockResource unblock) {
+        if (!steps.removeIf(step -> step.effect().equals(unblock))) {
+          steps.add(
+              new Step(
+                  new Effect.BlockResource(resource, unblock.start(), unblock.end()),
+                  version,
+                  origin));
+        }
       } else if (effect instanceof Effect.PostLedgerLine line) {
         // The negation of Long.MIN_VALUE does not fit in one line.
         List<Long> amounts =
@@ -73,6 +86,7 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
       }
     }
     Collections.reverse(steps);
+    steps.sort(Comparator.comparingInt(step -> getPhase(step.effect())));
     return new Reversal(group, steps, commands);
   }
 
@@ -87,7 +101,17 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
         .toList();
   }
 
+  /** A lease that the original released may lie in a window that it blocked or unblocked. */
+  private static int getPhase(Effect effect) {
+    if (effect instanceof Effect.UnblockResource) {
+      return 0;
+    }
+    return effect instanceof Effect.BlockResource ? 2 : 1;
+  }
+
   private static boolean isLeaseEffect(Effect effect) {
-    return effect instanceof Effect.AcquireLease || effect instanceof Effect.ReleaseLease;
+    return effect instanceof Effect.AcquireLease
+        || effect instanceof Effect.ReleaseLease
+        || effect instanceof Effect.WindowEffect;
   }
 }

@@ -120,7 +120,10 @@ final class SnapshotReader implements ReadSnapshot {
             start.hasLeaseTime() && start.getResource().equals(scanned.getResource());
         partialStartTime = isContinued ? start.getLeaseTime() : window.start();
       } else {
-        partialState.mergeFrom(state).setHasMoreLeases(state.getHasMoreLeases());
+        // The first piece has all blocked windows.
+        partialState
+            .mergeFrom(state.toBuilder().clearBlockedWindows().build())
+            .setHasMoreLeases(state.getHasMoreLeases());
       }
       if (!state.getHasMoreLeases()) {
         finishResource(

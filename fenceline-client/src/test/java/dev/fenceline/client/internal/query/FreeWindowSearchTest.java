@@ -63,6 +63,12 @@ final class FreeWindowSearchTest {
             .mapToObj(n -> new ResourceState.Lease(10 * n, 10 * n + 4, "holder"))
             .toList();
     return new ResourceState(
-        "T01/g0/berth", 1, 0, leases, firstIndex + leases.size() < endIndex, Optional.empty());
+        "T01/g0/berth",
+        1,
+        0,
+        leases,
+        firstIndex + leases.size() < endIndex,
+        List.of(),
+        Optional.empty());
   }
 }

@@ -62,6 +62,7 @@ final class ChainContents {
           case Effect.PostLedgerLine line -> "line-" + Math.abs(line.amount());
           case Effect.AcquireLease lease -> lease.holder();
           case Effect.ReleaseLease release -> release.holder();
+          case Effect.WindowEffect window -> "window-" + window.start();
           case Effect.ExternalCommand command -> command.command();
           case Effect.ExpectVersion expectation -> "version-" + expectation.version();
         }

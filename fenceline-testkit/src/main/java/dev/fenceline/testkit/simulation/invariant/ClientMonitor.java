@@ -175,7 +175,9 @@ public final class ClientMonitor {
               .map(lease -> new ResourceState.Lease(lease.start(), lease.end(), lease.holder()))
               .toList();
       violations.check(
-          read.balance() == version.balance() && read.leases().equals(leases),
+          read.balance() == version.balance()
+              && read.leases().equals(leases)
+              && Set.copyOf(read.blockedWindows()).equals(version.blockedWindows()),
           Invariant.VISIBILITY,
           "a read returned %s; expected %s",
           read,

@@ -411,7 +411,13 @@ public final class CommittedState {
   private static long findLastLeaseEnd(Decided decided) {
     return decided.effects().values().stream()
         .flatMap(List::stream)
-        .mapToLong(effect -> effect instanceof Effect.AcquireLease lease ? lease.end() : 0)
+        .mapToLong(
+            effect ->
+                switch (effect) {
+                  case Effect.AcquireLease lease -> lease.end();
+                  case Effect.BlockResource block -> block.end();
+                  default -> 0;
+                })
         .reduce(0, Math::max);
   }
 

@@ -1,12 +1,15 @@
 package dev.fenceline.testkit.simulation.invariant;
 
+import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +23,28 @@ final class ResourceHistory {
       long blockIndex,
       List<Effect> effects,
       long balance,
-      NavigableMap<Long, Effect.AcquireLease> leases) {
+      NavigableMap<Long, Effect.AcquireLease> leases,
+      Set<TimeWindow> blockedWindows) {
 
     /** Returns the next version, or null if {@code nextEffects} are infeasible on this one. */
     @Nullable Version applyEffects(
         DecisionKey nextDecision, long timestamp, long nextBlockIndex, List<Effect> nextEffects) {
       long nextBalance = balance;
       NavigableMap<Long, Effect.AcquireLease> nextLeases = new TreeMap<>(leases);
+      Set<TimeWindow> nextWindows = new HashSet<>(blockedWindows);
       for (Effect effect : nextEffects) {
         boolean isFeasible =
             switch (effect) {
-              case Effect.AcquireLease lease -> acquireLease(nextLeases, lease);
+              case Effect.AcquireLease lease ->
+                  acquireLease(nextLeases, lease)
+                      && nextWindows.stream()
+                          .noneMatch(
+                              window ->
+                                  window.start() < lease.end() && lease.start() < window.end());
+              case Effect.BlockResource block ->
+                  nextWindows.add(new TimeWindow(block.start(), block.end()));
+              case Effect.UnblockResource unblock ->
+                  nextWindows.remove(new TimeWindow(unblock.start(), unblock.end()));
               case Effect.ReleaseLease release -> {
                 Effect.AcquireLease lease = nextLeases.remove(release.start());
                 yield lease != null
@@ -57,7 +71,8 @@ final class ResourceHistory {
           nextBlockIndex,
           nextEffects,
           nextBalance,
-          nextLeases);
+          nextLeases,
+          nextWindows);
     }
 
     private static boolean acquireLease(
@@ -72,7 +87,14 @@ final class ResourceHistory {
       new ArrayList<>(
           List.of(
               new Version(
-                  0, DecisionKey.getDefaultInstance(), 0, -1, List.of(), 0, new TreeMap<>())));
+                  0,
+                  DecisionKey.getDefaultInstance(),
+                  0,
+                  -1,
+                  List.of(),
+                  0,
+                  new TreeMap<>(),
+                  Set.of())));
   private final Map<DecisionKey, Long> versionsByDecision = new HashMap<>();
 
   Version getLatest() {
