@@ -2,13 +2,17 @@ package dev.fenceline.cli.replica;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
+import dev.fenceline.server.storage.backup.LogSignatures;
+import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.backup.RestartChoice;
 import dev.fenceline.server.storage.backup.RestartToken;
 import java.io.IOException;
@@ -75,25 +79,28 @@ final class GroupRestart {
       throws IOException {
     Selection selection =
         tokenText == null
-            ? chooseBackup(
-                backups, directory.getConfig().log(), replicas.getFirst().group(), output)
+            ? chooseBackup(backups, directory.getConfig(), replicas.getFirst().group(), output)
             : findBackup(backups, tokenText);
     checkEpoch(directory, selection.backup(), replicas, selection.token().restartEpoch());
     return selection;
   }
 
   private Selection chooseBackup(
-      Map<Path, BackupManifest> backups, MembershipLog log, int group, PrintWriter output)
+      Map<Path, BackupManifest> backups, ClusterConfig config, int group, PrintWriter output)
       throws IOException {
+    var signatures =
+        new LogSignatures(
+            new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), group);
     List<RestartChoice.Input<Path>> inputs = new ArrayList<>();
     for (Map.Entry<Path, BackupManifest> entry : backups.entrySet()) {
+      LogSummary summary = Backups.readLogSummary(entry.getKey(), entry.getValue());
+      if (backups.size() > 1) {
+        signatures.verifyBackup(entry.getKey(), summary);
+      }
       inputs.add(
-          new RestartChoice.Input<>(
-              entry.getKey(),
-              Backups.readLogSummary(entry.getKey(), entry.getValue()),
-              entry.getValue().finalIndexes()));
+          new RestartChoice.Input<>(entry.getKey(), summary, entry.getValue().finalIndexes()));
     }
-    RestartChoice<Path> choice = RestartChoice.chooseBackup(inputs, log, group);
+    RestartChoice<Path> choice = RestartChoice.chooseBackup(inputs, config.log(), group);
     Path input = choice.input().backup();
     long keptSequence = choice.getKeptSequence();
     String description =
@@ -102,7 +109,7 @@ final class GroupRestart {
                 input,
                 keptSequence,
                 choice.keepsPreparedBlocks()
-                    ? "holds every certified commit unless more than 4 members are lost or lying"
+                    ? "holds every certified commit unless more than 4 members are lost or lying, or its own replica has altered its state"
                     : "may lack later commits, because " + choice.lossCause());
     if (!Objects.equals(acceptedSequence, keptSequence)) {
       throw new IOException(

@@ -10,7 +10,6 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartChoiceTest {
   private static final LogSummary LAGGING = createLog(1, 8, 1, 8);
@@ -94,19 +93,6 @@ class RestartChoiceTest {
                     createInput(resumed, 2),
                     createInput(PREPARED))))
         .isEqualTo(new RestartChoice<>(createInput(resumed, 2), null));
-  }
-
-  @Test
-  @ExpectedToFail(value = "The choice verifies no signature", withExceptions = AssertionError.class)
-  void ignoresAnUnsignedCertificateOfOneSurvivor() {
-    LogRecord.Builder forged = LogRecord.newBuilder();
-    forged.getPrepareCertificateBuilder().getBlockBuilder().setEpoch(100).setSequence(1);
-    LogSummary lying = LogSummary.EMPTY.addRecord(forged.build().toByteString());
-
-    assertThat(
-            chooseBackup(List.of(createInput(LAGGING, 0, 1, 2), createInput(lying, 3)))
-                .getKeptSequence())
-        .isEqualTo(8);
   }
 
   private static LogSummary createSuspendedLog(long keptSequence) {
