@@ -2,35 +2,41 @@ package dev.fenceline.consensus;
 
 /**
  * Spaces a busy leader's blocks, because every replica and client pays for each block in signature
- * checks, messages and syncs. The interval is a multiple of the time to a commit proof, so slow
- * hosts get larger blocks. An idle group does not wait, and neither does one whose requests arrive
- * one at a time. A client that spaces its own batches starts a block with each, and the other
- * requests wait for those blocks. See journal/block-pacing.md and journal/one-batching-wait.md.
+ * checks, messages and syncs. The interval is fixed, so that a faster host or a cheaper block saves
+ * CPU time. Only distance and saturation extend it. An idle group does not wait, and neither does
+ * one whose requests arrive one at a time. See journal/block-cost.md.
  */
 final class BlockPacer {
   /** Urgent requests multiply the block rate by at most this factor. */
   private static final int URGENT_RATE_FACTOR = 3;
 
-  /**
-   * Slow commits and a client's flushes extend the interval to at most this multiple of its cap.
-   */
+  /** A commit takes two round trips, so the leader's window of 8 blocks has room for this many. */
+  private static final int MAX_BLOCKS_PER_ROUND_TRIP = 3;
+
+  /** Saturation extends the interval to at most this multiple. */
   private static final int EXTENSION_FACTOR = 2;
 
   /** Pacing ends after this many blocks during which no other request arrived. */
   private static final int SEQUENTIAL_BLOCK_COUNT = 8;
 
-  private final long intervalPercent;
-  private final long maxIntervalNanos;
-  private long smoothedCommitNanos;
+  /** A longer round trip may be a queue, so the estimate follows it over this many ticks. */
+  private static final int ROUND_TRIP_RISE_TICKS = 128;
+
+  private final long baseIntervalNanos;
+  private long roundTripNanos;
+
+  /** The mean time from a proposal to its commit proof, less the two round trips. */
+  private long processingNanos;
+
   private long nextBlockNanos;
   private long nextUrgentBlockNanos;
   private long sampledSequence = Long.MAX_VALUE;
   private long sampleStartNanos;
   private int remainingPacedBlockCount;
 
-  BlockPacer(long intervalPercent, long maxIntervalNanos, long nowNanos) {
-    this.intervalPercent = intervalPercent;
-    this.maxIntervalNanos = maxIntervalNanos;
+  BlockPacer(long baseIntervalNanos, long roundTripNanos, long nowNanos) {
+    this.baseIntervalNanos = baseIntervalNanos;
+    this.roundTripNanos = roundTripNanos;
     nextBlockNanos = nowNanos;
     nextUrgentBlockNanos = nowNanos;
   }
@@ -38,9 +44,7 @@ final class BlockPacer {
   long getIntervalNanos() {
     return remainingPacedBlockCount == 0
         ? 0
-        : Math.min(
-            Math.max(maxIntervalNanos, smoothedCommitNanos),
-            smoothedCommitNanos * intervalPercent / 100);
+        : Math.max(baseIntervalNanos, getUrgentIntervalNanos());
   }
 
   long getDelayNanos(long nowNanos, boolean isUrgent) {
@@ -49,26 +53,40 @@ final class BlockPacer {
         0, isUrgent ? Math.min(delayNanos, nextUrgentBlockNanos - nowNanos) : delayNanos);
   }
 
+  /**
+   * Returns how many blocks may await their prepare certificate. Only distance raises it above 1,
+   * so a group that is short of CPU time makes fewer, larger blocks.
+   */
+  long getPipelineDepth() {
+    return baseIntervalNanos == 0
+        ? 1
+        : 1 + Math.min(MAX_BLOCKS_PER_ROUND_TRIP, roundTripNanos / baseIntervalNanos);
+  }
+
   /** Records that a request is waiting while a block is uncommitted. */
   void recordConcurrentRequest() {
     remainingPacedBlockCount = SEQUENTIAL_BLOCK_COUNT;
   }
 
+  /** Records the round trip to the fourth nearest follower. Call it at each tick. */
+  void recordRoundTrip(long sampleNanos) {
+    roundTripNanos =
+        roundTripNanos == 0 || sampleNanos < roundTripNanos
+            ? sampleNanos
+            : roundTripNanos + (sampleNanos - roundTripNanos) / ROUND_TRIP_RISE_TICKS;
+  }
+
   /**
    * Records a proposal in two token buckets, each with a credit of one interval. The next proposal
-   * does not wait if requests did not fit ({@code isFull}). Otherwise it also waits for a flush
-   * that is announced after {@code flushDelayNanos}, until that is half as much overdue.
+   * does not wait if requests did not fit ({@code isFull}).
    */
-  void recordBlock(long sequence, boolean isFull, long flushDelayNanos, long nowNanos) {
+  void recordBlock(long sequence, boolean isFull, long nowNanos) {
     long intervalNanos = getIntervalNanos();
     nextUrgentBlockNanos =
         nowNanos
             + Math.clamp(nextUrgentBlockNanos - nowNanos, -intervalNanos, 0)
-            + computeUrgentIntervalNanos(intervalNanos);
-    long delayNanos =
-        Math.max(
-            Math.clamp(nextBlockNanos - nowNanos, -intervalNanos, 0) + intervalNanos,
-            Math.min(flushDelayNanos * 3 / 2, EXTENSION_FACTOR * maxIntervalNanos));
+            + Math.min(intervalNanos, getUrgentIntervalNanos());
+    long delayNanos = Math.clamp(nextBlockNanos - nowNanos, -intervalNanos, 0) + intervalNanos;
     nextBlockNanos = isFull ? nowNanos : nowNanos + delayNanos;
     remainingPacedBlockCount = Math.max(0, remainingPacedBlockCount - 1);
     if (sampledSequence == Long.MAX_VALUE) {
@@ -77,23 +95,24 @@ final class BlockPacer {
     }
   }
 
-  /**
-   * Urgency loses its effect as the commit time nears its cap. Otherwise the flushes of several
-   * clients would double the block rate of a group that is already short of CPU time.
-   */
-  private long computeUrgentIntervalNanos(long intervalNanos) {
-    return Math.clamp(
-        EXTENSION_FACTOR * (smoothedCommitNanos - maxIntervalNanos),
-        intervalNanos / URGENT_RATE_FACTOR,
-        intervalNanos);
-  }
-
   void recordCommitted(long committedSequence, long nowNanos) {
     if (committedSequence >= sampledSequence) {
       sampledSequence = Long.MAX_VALUE;
       // The cap keeps one stall from slowing the blocks after it.
-      long sampleNanos = Math.min(nowNanos - sampleStartNanos, EXTENSION_FACTOR * maxIntervalNanos);
-      smoothedCommitNanos += (sampleNanos - smoothedCommitNanos) / 16;
+      long sampleNanos =
+          Math.clamp(
+              nowNanos - sampleStartNanos - 2 * roundTripNanos,
+              0,
+              EXTENSION_FACTOR * baseIntervalNanos);
+      processingNanos += (sampleNanos - processingNanos) / 16;
     }
+  }
+
+  /** Urgency loses its effect once a block's processing takes longer than the interval. */
+  private long getUrgentIntervalNanos() {
+    long distanceNanos = baseIntervalNanos == 0 ? 0 : roundTripNanos / MAX_BLOCKS_PER_ROUND_TRIP;
+    long saturationNanos = EXTENSION_FACTOR * (processingNanos - baseIntervalNanos);
+    return Math.max(
+        baseIntervalNanos / URGENT_RATE_FACTOR, Math.max(distanceNanos, saturationNanos));
   }
 }

@@ -41,7 +41,6 @@ final class Proposer {
   private long sentPreparedSequence;
   private long sentCommittedSequence;
   private long expeditedSequence;
-  private long flushDelayNanos;
   private long nextProofNanos;
   private @Nullable Long proofDeadlineNanos;
   private Scheduler.@Nullable Timer wakeUpTimer;
@@ -52,11 +51,10 @@ final class Proposer {
     this.context = context;
     this.voter = voter;
     this.collector = collector;
-    long intervalNanos = context.config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000;
     pacer =
         new BlockPacer(
-            context.config.getSetting(Setting.BLOCK_INTERVAL_PERCENT),
-            intervalNanos,
+            context.config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000,
+            context.timeouts.getQuorumRoundTripNanos(),
             context.getNowNanos());
     proofDelayNanos = context.config.getSetting(Setting.COMMIT_PROOF_DELAY_US) * 1_000;
     proofIntervalNanos = context.config.getSetting(Setting.COMMIT_PROOF_INTERVAL_US) * 1_000;
@@ -135,9 +133,8 @@ final class Proposer {
       pacer.recordConcurrentRequest();
     }
     boolean hasRequests = isRequestPending && hasWindowSpace();
-    long delayNanos = pacer.getDelayNanos(nowNanos, context.requests.hasUrgentRequests());
+    long delayNanos = getBlockDelayNanos(nowNanos);
     if (hasRequests && delayNanos == 0) {
-      flushDelayNanos = context.requests.getNextFlushDelayNanos();
       sendRound(context.requests.createContent(context.getEpoch()));
     } else if (highestSequence > Math.max(sentPreparedSequence, committedSequence)
         || (expeditedSequence > sentCommittedSequence && !isProofWithheld())) {
@@ -152,6 +149,7 @@ final class Proposer {
 
   /** Sends a heartbeat when idle, and repeats the proposals that have no certificate. */
   void onTick() {
+    pacer.recordRoundTrip(context.timeouts.getQuorumRoundTripNanos());
     if (++ticksSinceSend < HEARTBEAT_TICKS) {
       return;
     }
@@ -201,13 +199,19 @@ final class Proposer {
     }
   }
 
+  private long getBlockDelayNanos(long nowNanos) {
+    return Math.max(
+        pacer.getDelayNanos(nowNanos, context.requests.hasUrgentRequests()),
+        context.requests.getFlushWaitNanos());
+  }
+
   private boolean hasWindowSpace() {
     if (isStopped || tip == null) {
       return !isStopped;
     }
     long uncertifiedCount = tip.getSequence() - context.chain.getHighest().getSequence();
     boolean isSaturated = !tip.isCertified && isTipLarge();
-    return uncertifiedCount < (isSaturated ? pipelineDepth : 1)
+    return uncertifiedCount < Math.max(isSaturated ? pipelineDepth : 1, pacer.getPipelineDepth())
         && tip.getSequence() - context.chain.getCommitted().getSequence() < MAX_UNCOMMITTED_BLOCKS
         && context.chain.getUncommittedByteCount() < BlockLimits.UNCOMMITTED_BYTES;
   }
@@ -223,7 +227,7 @@ final class Proposer {
               + (isProofWithheld() ? nextProofNanos - nowNanos : 0)
               + Math.max(
                   proofDelayNanos,
-                  Math.max(pacer.getIntervalNanos(), pacer.getDelayNanos(nowNanos, false)));
+                  Math.max(pacer.getIntervalNanos(), getBlockDelayNanos(nowNanos)));
     }
     if (proofDeadlineNanos - nowNanos > 0) {
       scheduleWakeUp(nowNanos, proofDeadlineNanos - nowNanos);
@@ -243,7 +247,6 @@ final class Proposer {
       pacer.recordBlock(
           tip.getSequence(),
           context.requests.hasPendingRequests(),
-          flushDelayNanos,
           context.getNowNanos());
       collector.addProposedBlock(tip);
       voter.addCandidate(tip);

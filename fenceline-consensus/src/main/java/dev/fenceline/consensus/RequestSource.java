@@ -10,8 +10,8 @@ public interface RequestSource {
     return false;
   }
 
-  /** Returns the time until the pending requests' senders flush again, or 0 if none has said. */
-  default long getNextFlushDelayNanos() {
+  /** Returns how long the next block waits for the batches that clients have announced. */
+  default long getFlushWaitNanos() {
     return 0;
   }
 

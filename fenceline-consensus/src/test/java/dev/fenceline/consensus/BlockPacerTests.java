@@ -8,12 +8,12 @@ import org.junit.jupiter.api.Test;
 final class BlockPacerTests {
   private static final long INTERVAL_NANOS = 16_000_000;
 
-  private final BlockPacer pacer = new BlockPacer(150, INTERVAL_NANOS, 0);
+  private final BlockPacer pacer = new BlockPacer(INTERVAL_NANOS, 0, 0);
   private long nowNanos;
   private long sequence;
 
   @BeforeEach
-  void reachMaximumInterval() {
+  void startPacing() {
     for (int count = 0; count < 100; count++) {
       proposeBlock(false);
       pacer.recordCommitted(sequence, nowNanos + INTERVAL_NANOS);
@@ -24,7 +24,7 @@ final class BlockPacerTests {
   private void proposeBlock(boolean isUrgent) {
     pacer.recordConcurrentRequest();
     nowNanos += pacer.getDelayNanos(nowNanos, isUrgent);
-    pacer.recordBlock(++sequence, false, 0, nowNanos);
+    pacer.recordBlock(++sequence, false, nowNanos);
   }
 
   @Test
@@ -45,15 +45,12 @@ final class BlockPacerTests {
   }
 
   @Test
-  void startsABlockWithEachFlushAndHoldsOtherRequestsUntilItIsOverdue() {
-    long flushDelayNanos = INTERVAL_NANOS * 5 / 4;
-    for (int count = 0; count < 100; count++) {
-      nowNanos += flushDelayNanos;
-      assertThat(pacer.getDelayNanos(nowNanos, true)).isZero();
-      pacer.recordConcurrentRequest();
-      pacer.recordBlock(++sequence, false, flushDelayNanos, nowNanos);
-      assertThat(pacer.getDelayNanos(nowNanos, false)).isEqualTo(flushDelayNanos * 3 / 2);
+  void keepsTheIntervalWhenCommitsBecomeFaster() {
+    for (int count = 0; count < 200; count++) {
+      proposeBlock(false);
+      pacer.recordCommitted(sequence, nowNanos + INTERVAL_NANOS / 100);
     }
+    assertThat(pacer.getIntervalNanos()).isEqualTo(INTERVAL_NANOS);
   }
 
   @Test
@@ -66,18 +63,33 @@ final class BlockPacerTests {
   }
 
   @Test
-  void boundsTheWaitForAnAnnouncedFlush() {
-    pacer.recordBlock(++sequence, false, 1000 * INTERVAL_NANOS, nowNanos);
-    assertThat(pacer.getDelayNanos(nowNanos, false)).isEqualTo(2 * INTERVAL_NANOS);
+  void pipelinesBlocksAtTheSameIntervalBetweenDistantSites() {
+    long roundTripNanos = 5 * INTERVAL_NANOS / 2;
+    pacer.recordRoundTrip(roundTripNanos);
+    for (int count = 0; count < 200; count++) {
+      proposeBlock(false);
+      pacer.recordCommitted(sequence, nowNanos + 2 * roundTripNanos + INTERVAL_NANOS / 2);
+    }
+    assertThat(pacer.getIntervalNanos()).isEqualTo(INTERVAL_NANOS);
+    assertThat(pacer.getPipelineDepth()).isEqualTo(3);
   }
 
   @Test
-  void extendsTheIntervalToTheTimeOfSlowCommits() {
-    long commitNanos = INTERVAL_NANOS * 3 / 2;
+  void takesNoShortQueueForDistance() {
+    pacer.recordRoundTrip(INTERVAL_NANOS / 8);
+    for (int tick = 0; tick < 20; tick++) {
+      pacer.recordRoundTrip(4 * INTERVAL_NANOS);
+    }
+    assertThat(pacer.getPipelineDepth()).isEqualTo(1);
+  }
+
+  @Test
+  void extendsTheIntervalWhileProcessingIsSlow() {
+    long commitNanos = INTERVAL_NANOS * 7 / 4;
     for (int count = 0; count < 200; count++) {
       proposeBlock(false);
       pacer.recordCommitted(sequence, nowNanos + commitNanos);
     }
-    assertThat(pacer.getIntervalNanos()).isBetween(commitNanos - 1000, commitNanos);
+    assertThat(pacer.getIntervalNanos()).isBetween(INTERVAL_NANOS * 3 / 2 - 1000, INTERVAL_NANOS * 3 / 2);
   }
 }

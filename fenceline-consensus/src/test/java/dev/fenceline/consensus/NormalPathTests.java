@@ -67,7 +67,7 @@ final class NormalPathTests {
 
   @Test
   void spacesCommitProofsAndSendsLastOneWhenIdle() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.COMMIT_PROOF_INTERVAL_US, 20_000L));
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.COMMIT_PROOF_INTERVAL_US, 20_000L, Setting.MAX_BLOCK_INTERVAL_US, 8_000L));
     TestReplica follower = group.getReplica(3);
     long firstSequence = group.checker.getCommittedSequence();
     follower.keyring.verificationCount = 0;
@@ -84,7 +84,7 @@ final class NormalPathTests {
 
   @Test
   void overlapsPhasesOfSuccessiveBlocksWhenRoundIsLongerThanInterval() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 500L));
+    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 0L));
     TestReplica follower = group.getReplica(3);
     TestReplica leader = group.getReplica(0);
     long firstSequence = group.checker.getCommittedSequence();
@@ -113,7 +113,7 @@ final class NormalPathTests {
 
   @Test
   void stopsPacingOnceRequestsArriveOneAtATime() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.BLOCK_INTERVAL_PERCENT, 1_000L));
+    TestGroup group = TestGroup.createWarm(Map.of());
     group.runLoad(SECOND, MILLISECOND);
     List<Long> latencies = new ArrayList<>();
     for (int count = 0; count < 30; count++) {

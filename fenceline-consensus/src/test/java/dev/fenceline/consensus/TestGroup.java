@@ -75,7 +75,8 @@ final class TestGroup {
     TestGroup group = new TestGroup(1, settings);
     group.replicas.forEach(TestReplica::start);
     group.waitUntilAllActive();
-    group.runLoad(SECOND, 5 * MILLISECOND);
+    // The timeouts are longer for the first 128 blocks.
+    group.runLoad(2 * SECOND, 5 * MILLISECOND);
     group.runFor(SECOND);
     return group;
   }

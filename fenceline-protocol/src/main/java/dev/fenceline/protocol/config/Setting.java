@@ -40,10 +40,8 @@ public enum Setting {
   LEADER_STARTUP_GRACE_MS(10_000, 0, 600_000),
   /** A leader whose blocks persistently take this much longer than expected is suspected. */
   SLOW_LEADER_MARGIN_MS(100, 10, 600_000),
-  /** A busy leader's block interval, as a percentage of its time from a proposal to the proof. */
-  BLOCK_INTERVAL_PERCENT(320, 0, 1_000),
-  /** The cap on the interval between a busy leader's blocks, which adapts to the hosts. */
-  MAX_BLOCK_INTERVAL_US(16_000, 0, 100_000),
+  /** The interval between a busy leader's blocks, and between a busy client's flushes. */
+  MAX_BLOCK_INTERVAL_US(12_000, 0, 100_000),
   /** How long a commit proof waits for a round that can carry it to the followers. */
   COMMIT_PROOF_DELAY_US(2_000, 0, 50_000),
   /**

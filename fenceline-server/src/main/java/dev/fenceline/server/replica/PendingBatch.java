@@ -44,9 +44,6 @@ final class PendingBatch {
   /** Whether it waits for a block that another batch starts. */
   boolean isLingering;
 
-  /** The time after which its sender will flush again, or 0 if it has not said. */
-  long nextFlushDelayNanos;
-
   boolean isUrgent;
   RequestForwarder.@Nullable Forwarding forwarding;
   boolean isFromEarlierEpoch;

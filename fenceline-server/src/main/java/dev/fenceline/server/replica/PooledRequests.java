@@ -16,8 +16,8 @@ record PooledRequests(ReplicaServices services) implements RequestSource {
   }
 
   @Override
-  public long getNextFlushDelayNanos() {
-    return services.pool.getNextFlushDelayNanos();
+  public long getFlushWaitNanos() {
+    return services.pool.getFlushWaitNanos(services.environment.scheduler().getMonotonicNanos());
   }
 
   @Override
@@ -27,6 +27,7 @@ record PooledRequests(ReplicaServices services) implements RequestSource {
     BlockContent content =
         services.pool.takeContent(
             services.configService.getBlockConfig(), services.restoreStatus.getRestartEpoch());
+    services.pool.recordBlock(services.environment.scheduler().getMonotonicNanos());
     services.submitService.endLinger();
 
     return content;

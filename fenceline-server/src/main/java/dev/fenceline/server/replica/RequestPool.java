@@ -43,15 +43,19 @@ final class RequestPool {
   private final Map<ByteString, PendingBatch> batchesByDigest = new LinkedHashMap<>();
   private final SourceQueues queues;
   private final SharedCapacity<Principal> sharedBytes;
+  private final FlushSchedule flushes;
   private long epoch;
   private boolean hasUrgentBatch;
-  private long nextFlushDelayNanos;
+
+  /** Whether the last block has left due batches behind. */
+  private boolean isBlockFull;
 
   RequestPool(ClusterConfig config, int group, ProvisionalStore provisional) {
     this.sharedBytes =
         new SharedCapacity<>(config.getSetting(Setting.REQUEST_POOL_BYTES), RESERVE_BYTES);
     this.queues = new SourceQueues(group, sharedBytes);
     this.provisional = provisional;
+    this.flushes = new FlushSchedule(config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000);
   }
 
   @Nullable PendingBatch findBatch(ByteString digest) {
@@ -74,12 +78,22 @@ final class RequestPool {
     batchesByDigest.values().forEach(pending -> pending.isLingering = false);
   }
 
-  long getNextFlushDelayNanos() {
-    return nextFlushDelayNanos;
+  long getFlushWaitNanos(long nowNanos) {
+    return hasUrgentBatch || isBlockFull ? 0 : flushes.getWaitNanos(nowNanos);
+  }
+
+  /** Records that the sender of a queued batch will flush again after {@code delayNanos}. */
+  void recordFlush(PendingBatch pending, long delayNanos) {
+    flushes.recordFlush(pending.source, delayNanos, pending.arrivalNanos);
+  }
+
+  void recordBlock(long nowNanos) {
+    flushes.recordBlock(nowNanos);
+    isBlockFull = hasDueBatches();
   }
 
   boolean hasUrgentBatch() {
-    return hasUrgentBatch;
+    return hasUrgentBatch || flushes.hasQueuedFlush();
   }
 
   void checkCapacity(PendingBatch pending, boolean isLeader) throws RefusalException {
@@ -120,7 +134,6 @@ final class RequestPool {
     pending.queuedSources.clear();
     queues.enqueueBatch(pending, pending.source);
     hasUrgentBatch |= pending.isUrgent;
-    nextFlushDelayNanos = Math.max(nextFlushDelayNanos, pending.nextFlushDelayNanos);
   }
 
   void addSource(PendingBatch pending, Principal follower) {
@@ -192,7 +205,6 @@ final class RequestPool {
   /** Takes the batches of the next block. They stay findable until they commit. */
   BlockContent takeContent(@Nullable GroupConfig config, long restartEpoch) {
     hasUrgentBatch = false;
-    nextFlushDelayNanos = 0;
     BlockPayload.Builder payload = startPayload(config, restartEpoch);
     List<ParsedBatch> batches = new ArrayList<>();
     List<byte[]> parts = new ArrayList<>();

@@ -290,13 +290,14 @@ final class SubmitService {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, "certified_results has an invalid proof");
     }
-    pending.nextFlushDelayNanos = Integer.toUnsignedLong(submit.getNextFlushUs()) * 1000;
     // A follower times what it forwards, so a client's announced flush must not delay it.
     pending.isUrgent =
         submit.getIsUrgent()
-            || pending.nextFlushDelayNanos > 0
             || (isForwarded && source.isReplicaOf(self.group()));
     pool.addBatch(pending);
+    if (submit.getNextFlushUs() != 0 && !isForwarded && consensus.isLeader()) {
+      pool.recordFlush(pending, Integer.toUnsignedLong(submit.getNextFlushUs()) * 1000);
+    }
     scheduleDispatch();
     return pending;
   }

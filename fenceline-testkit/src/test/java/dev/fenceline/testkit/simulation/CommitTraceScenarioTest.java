@@ -23,7 +23,7 @@ final class CommitTraceScenarioTest implements DecisionListener {
   private static final Duration DELAY = Duration.ofMillis(40);
 
   private final Scenario scenario =
-      new Scenario(ClusterPlan.createDefault(1).withSetting(Setting.BLOCK_INTERVAL_PERCENT, 1000));
+      new Scenario(ClusterPlan.createDefault(1));
   private final List<CommitTrace> traces = new ArrayList<>();
   private long traceNanos;
 

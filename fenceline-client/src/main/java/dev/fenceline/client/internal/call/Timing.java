@@ -18,17 +18,11 @@ public final class Timing {
   /** It is busy once it is this far ahead of that rate. */
   public static final long BUSY_BURST_NANOS = toNanos(64);
 
-  /** A busy client's shortest interval between flushes. */
-  private static final long MIN_FLUSH_INTERVAL_NANOS = toNanos(8);
-
-  /** About this much of a round trip is outside the two voting phases. */
-  private static final long CLIENT_HOP_NANOS = toNanos(4);
-
   /** The first pause between attempts. */
   public static final long MIN_BACKOFF_NANOS = 2_500_000;
 
-  /** The longest interval between flushes, unless the client is saturated. */
-  public static final long MAX_FLUSH_INTERVAL_NANOS = toNanos(24);
+  /** Reads of a group whose commits take longer than this wait for other packets. */
+  public static final long SLOW_COMMIT_NANOS = toNanos(24);
 
   /**
    * The interval between a group's launch frames grows by this time for each live decision. That
@@ -106,16 +100,6 @@ public final class Timing {
     return Math.min(
         config.getSetting(Setting.ATTEMPT_LIFETIME_MS) << Math.min(expiredAttemptCount, 16),
         safeMs);
-  }
-
-  /**
-   * Returns a busy client's flush interval for a mean round trip of {@code latencyNanos}. A batch
-   * then arrives about when the previous block has committed, so slower groups get larger blocks.
-   */
-  public static long computeFlushIntervalNanos(long latencyNanos) {
-    return Math.max(
-        MIN_FLUSH_INTERVAL_NANOS,
-        Math.min(latencyNanos - CLIENT_HOP_NANOS, MAX_FLUSH_INTERVAL_NANOS));
   }
 
   /**

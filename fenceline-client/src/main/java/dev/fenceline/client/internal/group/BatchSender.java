@@ -151,10 +151,6 @@ final class BatchSender {
     router.flushToLeader();
   }
 
-  long getLatencyNanos() {
-    return health.getLatencyNanos();
-  }
-
   void onEpochChanged() {
     probe.onEpochChanged(scheduler.getMonotonicNanos());
     for (PendingRequest request : requests.listRequests()) {

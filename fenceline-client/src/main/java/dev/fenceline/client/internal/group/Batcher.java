@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Flushes the queues of all groups together, in one wake-up. A request waits at one place. A client
- * that is busy spaces its flushes, and each starts its groups' blocks. Any other client flushes at
- * once, and leaves the batching to the leaders. See journal/one-batching-wait.md.
+ * that is busy flushes once in each block interval, and each flush starts its groups' blocks. Any other client flushes at
+ * once, and leaves the batching to the leaders. See journal/block-cost.md.
  */
 public final class Batcher {
   /** Messages for one group that wait for a flush. */
@@ -30,11 +30,6 @@ public final class Batcher {
       return 0;
     }
 
-    /** Returns the mean time from a flush of such requests to their reply. */
-    default long getLatencyNanos() {
-      return 0;
-    }
-
     void flushMessages();
   }
 
@@ -45,6 +40,7 @@ public final class Batcher {
       Comparator.comparingInt(Queue::getGroup).thenComparingInt(Queue::getRequestCount);
 
   private final Scheduler scheduler;
+  private final long intervalNanos;
   private final LongSupplier lagNanos;
   private final Set<Queue> queues = new LinkedHashSet<>();
   private Scheduler.@Nullable Timer timer;
@@ -57,7 +53,8 @@ public final class Batcher {
   private boolean isFlushPending;
 
   /** {@code lagNanos} grows as the client's thread saturates, and lengthens the interval. */
-  Batcher(Scheduler scheduler, LongSupplier lagNanos) {
+  Batcher(Scheduler scheduler, long intervalNanos, LongSupplier lagNanos) {
+    this.intervalNanos = intervalNanos;
     this.lagNanos = lagNanos;
     this.scheduler = scheduler;
     this.nextFlushNanos = scheduler.getMonotonicNanos();
@@ -115,13 +112,23 @@ public final class Batcher {
     queues.forEach(queue -> scheduleFlush(queue, nowNanos));
   }
 
+  /**
+   * Returns the time until the wall clock's next multiple of the interval that is at least half an
+   * interval away. The coordinators of a group then flush together, and share its blocks.
+   */
+  private long computeAlignedDelayNanos() {
+    if (intervalNanos == 0) {
+      return 0;
+    }
+    long wallClockNanos = Timing.toNanos(scheduler.getWallClockMillis());
+    return intervalNanos * 3 / 2 - Math.floorMod(wallClockNanos + intervalNanos / 2, intervalNanos);
+  }
+
   /** Returns the interval until the next flush. */
   private long recordFlush(List<Queue> dueQueues, long nowNanos) {
     int requestCount = 0;
-    long latencySumNanos = 0;
     for (Queue queue : dueQueues) {
       requestCount += queue.getRequestCount();
-      latencySumNanos += queue.getRequestCount() * queue.getLatencyNanos();
     }
     if (requestCount == 0) {
       return 0;
@@ -130,7 +137,7 @@ public final class Batcher {
         Math.max(0, drainNanos - nowNanos) + requestCount * Timing.BUSY_REQUEST_INTERVAL_NANOS;
     drainNanos = nowNanos + Math.min(levelNanos, 2 * Timing.BUSY_BURST_NANOS);
     boolean isBusy = levelNanos > Timing.BUSY_BURST_NANOS;
-    return (isBusy ? Timing.computeFlushIntervalNanos(latencySumNanos / requestCount) : 0)
+    return (isBusy ? computeAlignedDelayNanos() : 0)
         + (isSaturated() ? LAG_MULTIPLE * lagNanos.getAsLong() : 0);
   }
 }

@@ -4,6 +4,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.call.GroupOutages;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
@@ -42,7 +43,7 @@ public final class GroupSessions implements Endpoint {
     this.ticker = ticker;
     this.outages = outages;
     this.forkListener = forkListener;
-    this.batcher = new Batcher(environment.scheduler(), ticker::getLagNanos);
+    this.batcher = new Batcher(environment.scheduler(), environment.config().getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000, ticker::getLagNanos);
     this.relayPolicy = new RelayPolicy(environment.scheduler(), batcher);
     this.sessionsByGroup = new GroupSession[environment.config().groupCount()];
     this.admissionWindows = new AdmissionWindow[sessionsByGroup.length];

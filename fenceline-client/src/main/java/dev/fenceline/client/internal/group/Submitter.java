@@ -89,11 +89,6 @@ public final class Submitter implements Batcher.Queue {
   }
 
   @Override
-  public long getLatencyNanos() {
-    return sender.getLatencyNanos();
-  }
-
-  @Override
   public void flushMessages() {
     ArrayDeque<Submission> queue = queuedSubmissions;
     queuedSubmissions = new ArrayDeque<>();

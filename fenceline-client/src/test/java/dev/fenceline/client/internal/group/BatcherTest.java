@@ -10,12 +10,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BatcherTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private long lagNanos;
-  private final Batcher batcher = new Batcher(scheduler, () -> lagNanos);
-  private long latencyNanos;
+  private final Batcher batcher = new Batcher(scheduler, Timing.toNanos(8), () -> lagNanos);
   private final List<RecordingQueue> flushedQueues = new ArrayList<>();
 
   private final class RecordingQueue implements Batcher.Queue {
@@ -38,11 +38,6 @@ final class BatcherTest {
     @Override
     public int getRequestCount() {
       return requestCount;
-    }
-
-    @Override
-    public long getLatencyNanos() {
-      return latencyNanos;
     }
 
     @Override
@@ -84,21 +79,23 @@ final class BatcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1, 12, 0, 8",
-    "50, 12, 0, 8",
-    "4, 4, 0, 8",
-    "4, 20, 0, 16",
-    "4, 500, 0, 24",
-    "2, 12, 10, 28"
-  })
-  void derivesTheIntervalFromLatencyAndLag(
-      int groupCount, long latencyMs, long lagMs, long expectedIntervalMs) {
-    latencyNanos = Timing.toNanos(latencyMs);
+  @CsvSource({"1, 0, 8", "50, 0, 8", "2, 8, 24"})
+  void extendsTheIntervalOnlyByItsLag(int groupCount, long lagMs, long expectedIntervalMs) {
     lagNanos = Timing.toNanos(lagMs);
     List<Long> times = runBusySecond(groupCount).get(0).flushTimesNanos;
     assertThat(times.get(times.size() - 1) - times.get(times.size() - 2))
         .isEqualTo(Timing.toNanos(expectedIntervalMs));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 5})
+  void flushesAtMultiplesOfTheIntervalOnTheWallClock(int startDelayMs) {
+    scheduler.advance(startDelayMs);
+    long offsetNanos = Timing.toNanos(scheduler.getWallClockMillis()) - scheduler.getMonotonicNanos();
+    List<Long> times = runBusySecond(4).get(0).flushTimesNanos;
+    assertThat(times.subList(20, times.size()))
+        .isNotEmpty()
+        .allMatch(nanos -> (nanos + offsetNanos) % Timing.toNanos(8) == 0);
   }
 
   @Test
