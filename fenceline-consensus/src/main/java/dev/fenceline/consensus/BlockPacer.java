@@ -1,5 +1,7 @@
 package dev.fenceline.consensus;
 
+import java.util.function.LongSupplier;
+
 /**
  * Spaces a busy leader's blocks, because every replica and client pays for each block in signature
  * checks, messages and syncs. The interval is fixed, so that a faster host or a cheaper block saves
@@ -19,11 +21,8 @@ final class BlockPacer {
   /** Pacing ends after this many blocks during which no other request arrived. */
   private static final int SEQUENTIAL_BLOCK_COUNT = 8;
 
-  /** A longer round trip may be a queue, so the estimate follows it over this many ticks. */
-  private static final int ROUND_TRIP_RISE_TICKS = 128;
-
   private final long baseIntervalNanos;
-  private long roundTripNanos;
+  private final LongSupplier roundTripNanos;
 
   /** The mean time from a proposal to its commit proof, less the two round trips. */
   private long processingNanos;
@@ -34,7 +33,7 @@ final class BlockPacer {
   private long sampleStartNanos;
   private int remainingPacedBlockCount;
 
-  BlockPacer(long baseIntervalNanos, long roundTripNanos, long nowNanos) {
+  BlockPacer(long baseIntervalNanos, LongSupplier roundTripNanos, long nowNanos) {
     this.baseIntervalNanos = baseIntervalNanos;
     this.roundTripNanos = roundTripNanos;
     nextBlockNanos = nowNanos;
@@ -60,20 +59,12 @@ final class BlockPacer {
   long getPipelineDepth() {
     return baseIntervalNanos == 0
         ? 1
-        : 1 + Math.min(MAX_BLOCKS_PER_ROUND_TRIP, roundTripNanos / baseIntervalNanos);
+        : 1 + Math.min(MAX_BLOCKS_PER_ROUND_TRIP, roundTripNanos.getAsLong() / baseIntervalNanos);
   }
 
   /** Records that a request is waiting while a block is uncommitted. */
   void recordConcurrentRequest() {
     remainingPacedBlockCount = SEQUENTIAL_BLOCK_COUNT;
-  }
-
-  /** Records the round trip to the fourth nearest follower. Call it at each tick. */
-  void recordRoundTrip(long sampleNanos) {
-    roundTripNanos =
-        roundTripNanos == 0 || sampleNanos < roundTripNanos
-            ? sampleNanos
-            : roundTripNanos + (sampleNanos - roundTripNanos) / ROUND_TRIP_RISE_TICKS;
   }
 
   /**
@@ -101,7 +92,7 @@ final class BlockPacer {
       // The cap keeps one stall from slowing the blocks after it.
       long sampleNanos =
           Math.clamp(
-              nowNanos - sampleStartNanos - 2 * roundTripNanos,
+              nowNanos - sampleStartNanos - 2 * roundTripNanos.getAsLong(),
               0,
               EXTENSION_FACTOR * baseIntervalNanos);
       processingNanos += (sampleNanos - processingNanos) / 16;
@@ -110,7 +101,7 @@ final class BlockPacer {
 
   /** Urgency loses its effect once a block's processing takes longer than the interval. */
   private long getUrgentIntervalNanos() {
-    long distanceNanos = baseIntervalNanos == 0 ? 0 : roundTripNanos / MAX_BLOCKS_PER_ROUND_TRIP;
+    long distanceNanos = baseIntervalNanos == 0 ? 0 : roundTripNanos.getAsLong() / MAX_BLOCKS_PER_ROUND_TRIP;
     long saturationNanos = EXTENSION_FACTOR * (processingNanos - baseIntervalNanos);
     return Math.max(
         baseIntervalNanos / URGENT_RATE_FACTOR, Math.max(distanceNanos, saturationNanos));

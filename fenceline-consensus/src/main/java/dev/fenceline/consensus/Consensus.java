@@ -94,6 +94,9 @@ public interface Consensus {
    */
   long getQuorumHistoryBoundary();
 
+  /** Returns the round trip to the fourth nearest peer, without short-lived queues. */
+  long getQuorumRoundTripNanos();
+
   /**
    * Verifies and applies the proof of the last {@link VoteAuthentication#acceptAuthenticProof} now.
    */

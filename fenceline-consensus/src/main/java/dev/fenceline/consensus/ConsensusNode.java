@@ -284,6 +284,11 @@ public final class ConsensusNode implements Consensus {
         .orElse(0);
   }
 
+  @Override
+  public long getQuorumRoundTripNanos() {
+    return context.timeouts.getSteadyRoundTripNanos();
+  }
+
   private boolean isRunning() {
     return isStarted && !context.chain.hasDiverged();
   }

@@ -54,7 +54,7 @@ final class Proposer {
     pacer =
         new BlockPacer(
             context.config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000,
-            context.timeouts.getQuorumRoundTripNanos(),
+            context.timeouts::getSteadyRoundTripNanos,
             context.getNowNanos());
     proofDelayNanos = context.config.getSetting(Setting.COMMIT_PROOF_DELAY_US) * 1_000;
     proofIntervalNanos = context.config.getSetting(Setting.COMMIT_PROOF_INTERVAL_US) * 1_000;
@@ -149,7 +149,6 @@ final class Proposer {
 
   /** Sends a heartbeat when idle, and repeats the proposals that have no certificate. */
   void onTick() {
-    pacer.recordRoundTrip(context.timeouts.getQuorumRoundTripNanos());
     if (++ticksSinceSend < HEARTBEAT_TICKS) {
       return;
     }

@@ -25,6 +25,7 @@ final class Timeouts {
   /** Above this load, 2.5 times the design load, the limits on a leader grow in proportion. */
   private static final long BASE_CLIENT_BYTES_PER_SECOND = 1_000_000;
 
+  private static final int ROUND_TRIP_RISE_TICKS = 128;
   private static final int MAX_LOAD_FACTOR = 4;
   private static final double LOAD_AVERAGING_SECONDS = 1;
 
@@ -52,6 +53,7 @@ final class Timeouts {
   private double recentClientBytes;
   private double loadFactor = 1;
   private long roundTripNanos;
+  private long steadyRoundTripNanos;
   private long votingRoundTripNanos;
   private long groupRoundTripNanos;
   private long quorumSyncLatencyNanos;
@@ -129,6 +131,10 @@ final class Timeouts {
    */
   private void updateQuorumLatencies() {
     roundTripNanos = selectQuorumValue(peers, peer -> peer.roundTripNanos);
+    steadyRoundTripNanos =
+        steadyRoundTripNanos == 0 || roundTripNanos < steadyRoundTripNanos
+            ? roundTripNanos
+            : steadyRoundTripNanos + (roundTripNanos - steadyRoundTripNanos) / ROUND_TRIP_RISE_TICKS;
     List<Peer> heardPeers = heardPeerSupplier.get();
     List<Peer> votingPeers = heardPeers.stream().filter(peer -> peer.claimsToVote).toList();
     votingRoundTripNanos = selectQuorumValue(votingPeers, peer -> peer.roundTripNanos);
@@ -215,6 +221,11 @@ final class Timeouts {
 
   long getQuorumRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** Returns that round trip without short-lived queues: it falls at once, and rises slowly. */
+  long getSteadyRoundTripNanos() {
+    return steadyRoundTripNanos;
   }
 
   long getVotingRoundTripNanos() {

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 final class BlockPacerTests {
   private static final long INTERVAL_NANOS = 16_000_000;
 
-  private final BlockPacer pacer = new BlockPacer(INTERVAL_NANOS, 0, 0);
+  private long roundTripNanos;
+  private final BlockPacer pacer = new BlockPacer(INTERVAL_NANOS, () -> roundTripNanos, 0);
   private long nowNanos;
   private long sequence;
 
@@ -64,8 +65,7 @@ final class BlockPacerTests {
 
   @Test
   void pipelinesBlocksAtTheSameIntervalBetweenDistantSites() {
-    long roundTripNanos = 5 * INTERVAL_NANOS / 2;
-    pacer.recordRoundTrip(roundTripNanos);
+    roundTripNanos = 5 * INTERVAL_NANOS / 2;
     for (int count = 0; count < 200; count++) {
       proposeBlock(false);
       pacer.recordCommitted(sequence, nowNanos + 2 * roundTripNanos + INTERVAL_NANOS / 2);
@@ -74,14 +74,6 @@ final class BlockPacerTests {
     assertThat(pacer.getPipelineDepth()).isEqualTo(3);
   }
 
-  @Test
-  void takesNoShortQueueForDistance() {
-    pacer.recordRoundTrip(INTERVAL_NANOS / 8);
-    for (int tick = 0; tick < 20; tick++) {
-      pacer.recordRoundTrip(4 * INTERVAL_NANOS);
-    }
-    assertThat(pacer.getPipelineDepth()).isEqualTo(1);
-  }
 
   @Test
   void extendsTheIntervalWhileProcessingIsSlow() {

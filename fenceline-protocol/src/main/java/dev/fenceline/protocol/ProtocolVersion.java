@@ -48,6 +48,10 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  public boolean reportsRoundTrips() {
+    return isAtLeast(V4);
+  }
+
   public boolean holdsUndeliveredBlocks() {
     return isAtLeast(V4);
   }

@@ -1,5 +1,7 @@
 package dev.fenceline.server.replica;
 
+import dev.fenceline.consensus.Consensus;
+import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaStatus;
@@ -17,15 +19,19 @@ final class OrderTimer {
 
   private record BlockTimes(long proposalNanos, long preparedNanos) {}
 
+  private final Environment environment;
   private final Scheduler scheduler;
+  private final Consensus consensus;
   private final ReplicaObserver observer;
   private final NavigableMap<Long, BlockTimes> timesBySequence = new TreeMap<>();
   private final int[] samplesMicros = new int[SAMPLE_COUNT];
   private final long[] sampleTimesNanos = new long[SAMPLE_COUNT];
   private long sampleCount;
 
-  OrderTimer(Scheduler scheduler, ReplicaObserver observer) {
-    this.scheduler = scheduler;
+  OrderTimer(Environment environment, Consensus consensus, ReplicaObserver observer) {
+    this.environment = environment;
+    this.scheduler = environment.scheduler();
+    this.consensus = consensus;
     this.observer = observer;
   }
 
@@ -48,6 +54,7 @@ final class OrderTimer {
             .setLeaderQueueUs(toMicros(block.proposalNanos - batch.arrivalNanos))
             .setPreparePhaseUs(toMicros(block.preparedNanos - block.proposalNanos))
             .setCommitPhaseUs(toMicros(nowNanos - block.preparedNanos))
+            .setQuorumRoundTripUs(environment.config().getProtocolVersion().reportsRoundTrips() ? toMicros(consensus.getQuorumRoundTripNanos()) : 0)
             .build();
     observer.onBatchOrdered(times);
     return times;

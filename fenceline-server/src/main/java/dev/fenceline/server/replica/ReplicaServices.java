@@ -107,7 +107,7 @@ final class ReplicaServices {
             });
     clients = new ClientConnections(consensus, forkDetector);
     readBarrier = new ReadBarrier(environment, chain, background, this::sendLaunchReplies);
-    orderTimer = new OrderTimer(environment.scheduler(), observer);
+    orderTimer = new OrderTimer(environment, consensus, observer);
     diskSpace = new GroupDiskSpace(environment, store);
     DiskReserve diskReserve = new DiskReserve(environment, store, diskSpace);
     submitService =

@@ -21,7 +21,7 @@ public final class Timing {
   /** The first pause between attempts. */
   public static final long MIN_BACKOFF_NANOS = 2_500_000;
 
-  /** Reads of a group whose commits take longer than this wait for other packets. */
+  /** Reads of a group whose commits take this much longer than their round trips wait for other packets. */
   public static final long SLOW_COMMIT_NANOS = toNanos(24);
 
   /**
@@ -65,6 +65,12 @@ public final class Timing {
 
   /** An overloaded group is given this much work, and is late at two thirds of this delay. */
   public static final long TARGET_DELAY_NANOS = toNanos(160);
+
+  /** The limits on a request's age allow for this round trip within a group. */
+  public static final long LOCAL_ROUND_TRIP_NANOS = toNanos(15);
+
+  /** They grow with a longer round trip, up to this one. */
+  public static final long MAX_ROUND_TRIP_NANOS = toNanos(120);
 
   /** A request of this age is about to expire, so its group counts as congested. */
   public static final long STALL_NANOS = toNanos(1500);

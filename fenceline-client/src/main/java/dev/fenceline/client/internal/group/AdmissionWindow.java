@@ -83,8 +83,9 @@ public final class AdmissionWindow {
     allowance.accumulateAndGet(BASE_WINDOW, Math::min);
   }
 
-  /** Renews the allowance, and returns whether there is a limit, which needs further ticks. */
-  boolean updateWindow(long nowNanos, int unansweredCount, long oldestAgeNanos) {
+  /** Renews the allowance, and returns whether there is a limit, which needs further ticks. {@code oldestAgeNanos} excludes {@code distanceNanos}, the time that any request spends between distant sites. */
+  boolean updateWindow(long nowNanos, int unansweredCount, long oldestAgeNanos, long distanceNanos) {
+
     long elapsedNanos = Math.max(0, nowNanos - lastTickNanos);
     lastTickNanos = nowNanos;
     double decayFactor = Math.max(0, 1 - (double) elapsedNanos / Timing.STALL_NANOS);
@@ -106,7 +107,7 @@ public final class AdmissionWindow {
     lateDurationNanos = isLate ? lateDurationNanos + (isDraining ? 0 : Timing.TICK_NANOS) : 0;
     // While the calls keep their usual rate, the queue is that rate times its age.
     double explainedCount =
-        peakAnswerCount * (oldestAgeNanos + Timing.TARGET_DELAY_NANOS) / Timing.STALL_NANOS;
+        peakAnswerCount * (oldestAgeNanos + Timing.TARGET_DELAY_NANOS + distanceNanos) / Timing.STALL_NANOS;
     boolean isQueueing =
         lateDurationNanos > Timing.STALL_NANOS && oldestAgeNanos > 2 * Timing.TARGET_DELAY_NANOS;
     boolean isSlow =
@@ -121,13 +122,13 @@ public final class AdmissionWindow {
         isCongested
             ? Timing.CONGESTION_NANOS
             : Math.max(0, remainingCongestionNanos - recoveryNanos);
-    allowance.set(remainingCongestionNanos == 0 ? UNLIMITED : computeAllowance(unansweredCount));
+    allowance.set(remainingCongestionNanos == 0 ? UNLIMITED : computeAllowance(unansweredCount, distanceNanos));
     return remainingCongestionNanos > 0;
   }
 
-  private int computeAllowance(int unansweredCount) {
+  private int computeAllowance(int unansweredCount, long distanceNanos) {
     double answersPerNano = recentAnswerCount / Timing.STALL_NANOS;
-    double targetCount = answersPerNano * Timing.TARGET_DELAY_NANOS;
+    double targetCount = answersPerNano * (Timing.TARGET_DELAY_NANOS + distanceNanos);
     double window = BASE_WINDOW + targetCount + SQUARE_ROOT_WEIGHT * Math.sqrt(targetCount);
     int unusedCount = Math.max(0, allowance.get());
     double recentCallCount =

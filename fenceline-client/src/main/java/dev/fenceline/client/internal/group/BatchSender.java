@@ -131,6 +131,7 @@ final class BatchSender {
       List<Result> results = authenticator.verifyResults(batch, receipt, reply);
       requests.removeRequest(reply.getBatchDigest());
       recordReply(replicaIndex, batch);
+      health.recordRoundTrip(trip.leaderTimes());
       if (!Restores.awaitsAcceptance(receipt)) {
         // The operator can abandon an unsigned restore, which returns the group to a lower epoch.
         view.recordCertifiedEpoch(receipt.getEpoch());

@@ -27,6 +27,7 @@ public final class CommitWindow {
 
   private final Scheduler scheduler;
   private final Ticker ticker;
+  private final ReplicaHealth health;
 
   /** The waiting commits and their arrival times, oldest first. */
   private final LinkedHashMap<Waiter, Long> waiters = new LinkedHashMap<>();
@@ -39,7 +40,8 @@ public final class CommitWindow {
   private long decayNanos;
   private boolean isResumeScheduled;
 
-  CommitWindow(Scheduler scheduler, Ticker ticker) {
+  CommitWindow(Scheduler scheduler, Ticker ticker, ReplicaHealth health) {
+    this.health = health;
     this.scheduler = scheduler;
     this.ticker = ticker;
     decayNanos = ticker.getNowNanos();
@@ -97,8 +99,9 @@ public final class CommitWindow {
       return true;
     }
     decayRecentCost();
+    long targetNanos = Timing.TARGET_DELAY_NANOS / 2 + health.getDistanceNanos();
     return unansweredCost
-        < LIMIT_INCREMENT + recentCost * Timing.TARGET_DELAY_NANOS / 2 / Timing.STALL_NANOS;
+        < LIMIT_INCREMENT + recentCost * targetNanos / Timing.STALL_NANOS;
   }
 
   private void decayRecentCost() {

@@ -78,7 +78,7 @@ public final class GroupSession {
     this.router =
         new Router(environment.scheduler(), connections, view, health, relay, relayPolicy);
 
-    this.commitWindow = new CommitWindow(environment.scheduler(), ticker);
+    this.commitWindow = new CommitWindow(environment.scheduler(), ticker, health);
     this.requests = new RequestTable(ticker, view, health, router, admission, commitWindow);
 
     var sender = new BatchSender(group, environment, authenticator, view, health, router, requests);

@@ -6,6 +6,7 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.wire.OrderTimes;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class ReplicaHealth {
   private int activeMask;
   private int stalledMask;
   private long latencyNanos;
+  private long roundTripNanos;
   private long lastProgressNanos;
   private long lastCommitNanos;
   private long lastCommittedSendNanos;
@@ -166,6 +168,27 @@ public final class ReplicaHealth {
         (Math.min(sampleNanos, 2 * latencyNanos + Timing.TICK_NANOS) - latencyNanos) / 8;
   }
 
+  /** Takes the group's round trip from a leader's reply. It is unproven, so it is bounded. */
+  void recordRoundTrip(OrderTimes times) {
+    if (times.getQuorumRoundTripUs() != 0) {
+      roundTripNanos =
+          Math.min(RoundTrip.toNanos(times.getQuorumRoundTripUs()), Timing.MAX_ROUND_TRIP_NANOS);
+    }
+  }
+
+  /** Returns the mean latency of a batch without the round trips of its two phases. */
+  long getProcessingNanos() {
+    return latencyNanos - 2 * roundTripNanos;
+  }
+
+  /**
+   * Returns the part of a request's age that distance explains, beyond what the fixed limits on
+   * that age allow for. The slowest request, a launch, takes 4 round trips.
+   */
+  long getDistanceNanos() {
+    return 4 * Math.max(0, roundTripNanos - Timing.LOCAL_ROUND_TRIP_NANOS);
+  }
+
   void recordCommit(long sentAtNanos, long nowNanos) {
     lastCommitNanos = nowNanos;
     lastCommittedSendNanos += Math.max(0, sentAtNanos - lastCommittedSendNanos);
@@ -185,6 +208,6 @@ public final class ReplicaHealth {
   /** A group is stalled if a request is late, and it has completed none in that time. */
   void checkProgress(long nowNanos, int newUnansweredCount, long oldestAgeNanos) {
     unansweredCount = newUnansweredCount;
-    isStalled = Math.min(oldestAgeNanos, nowNanos - lastProgressNanos) > Timing.MIN_TIMEOUT_NANOS;
+    isStalled = Math.min(oldestAgeNanos, nowNanos - lastProgressNanos) > Timing.MIN_TIMEOUT_NANOS + getDistanceNanos();
   }
 }

@@ -189,7 +189,8 @@ public final class RequestTable {
         admission.updateWindow(
             nowNanos,
             unansweredCount,
-            Math.max(oldestAgeNanos, commitWindow.getLongestWaitNanos()));
+            Math.max(oldestAgeNanos - health.getDistanceNanos(), commitWindow.getLongestWaitNanos()),
+ health.getDistanceNanos());
     return hasWindow || leaderBypassNanos != null || !requestsById.isEmpty();
   }
 

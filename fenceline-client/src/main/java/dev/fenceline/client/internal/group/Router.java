@@ -78,7 +78,7 @@ public final class Router {
     boolean isFlushed =
         isUrgent
             && !policy.isSaturated()
-            && health.getLatencyNanos() < Timing.SLOW_COMMIT_NANOS;
+            && health.getProcessingNanos() < Timing.SLOW_COMMIT_NANOS;
     if (isFlushed) {
       scheduler.execute(leader::flush);
     }

@@ -9,6 +9,7 @@ import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.ManualScheduler;
@@ -129,6 +130,6 @@ final class ScriptedCluster {
             terminal,
             "T03",
             new ClusterConfig.Terminal(List.of(0), Map.of())),
-        Map.of());
+        Map.of(Setting.MAX_BLOCK_INTERVAL_US, 4_000L));
   }
 }

@@ -111,7 +111,7 @@ final class AdmissionWindowTest {
         first.window.recordRefusal();
       }
       nowNanos += Timing.TICK_NANOS;
-      first.window.updateWindow(nowNanos, 0, 0);
+      first.window.updateWindow(nowNanos, 0, 0, 0);
     }
     assertThat(acceptedCount).isGreaterThan(4500 * CAPACITY);
     assertThat(excessCount).isLessThan(acceptedCount / 5);
@@ -124,7 +124,7 @@ final class AdmissionWindowTest {
       assertThat(admitDecisions(first, 400)).isBetween(1, 16);
       first.window.recordRefusal();
       nowNanos += Timing.TICK_NANOS;
-      first.window.updateWindow(nowNanos, 0, 0);
+      first.window.updateWindow(nowNanos, 0, 0, 0);
     }
   }
 
@@ -161,7 +161,7 @@ final class AdmissionWindowTest {
       for (Client client : clients) {
         long oldestNanos = Objects.requireNonNullElse(client.sendTimesNanos.peek(), nowNanos);
         maxAgeNanos = Math.max(maxAgeNanos, nowNanos - oldestNanos);
-        client.window.updateWindow(nowNanos, client.sendTimesNanos.size(), nowNanos - oldestNanos);
+        client.window.updateWindow(nowNanos, client.sendTimesNanos.size(), nowNanos - oldestNanos, 0);
       }
     }
   }
