@@ -101,7 +101,8 @@ final class BlockPacer {
 
   /** Urgency loses its effect once a block's processing takes longer than the interval. */
   private long getUrgentIntervalNanos() {
-    long distanceNanos = baseIntervalNanos == 0 ? 0 : roundTripNanos.getAsLong() / MAX_BLOCKS_PER_ROUND_TRIP;
+    long distanceNanos =
+        baseIntervalNanos == 0 ? 0 : roundTripNanos.getAsLong() / MAX_BLOCKS_PER_ROUND_TRIP;
     long saturationNanos = EXTENSION_FACTOR * (processingNanos - baseIntervalNanos);
     return Math.max(
         baseIntervalNanos / URGENT_RATE_FACTOR, Math.max(distanceNanos, saturationNanos));

@@ -244,9 +244,7 @@ final class Proposer {
       tip.proposalNanos = context.getNowNanos();
       message.setProposal(createProposal(hashed));
       pacer.recordBlock(
-          tip.getSequence(),
-          context.requests.hasPendingRequests(),
-          context.getNowNanos());
+          tip.getSequence(), context.requests.hasPendingRequests(), context.getNowNanos());
       collector.addProposedBlock(tip);
       voter.addCandidate(tip);
     }

@@ -134,7 +134,8 @@ final class Timeouts {
     steadyRoundTripNanos =
         steadyRoundTripNanos == 0 || roundTripNanos < steadyRoundTripNanos
             ? roundTripNanos
-            : steadyRoundTripNanos + (roundTripNanos - steadyRoundTripNanos) / ROUND_TRIP_RISE_TICKS;
+            : steadyRoundTripNanos
+                + (roundTripNanos - steadyRoundTripNanos) / ROUND_TRIP_RISE_TICKS;
     List<Peer> heardPeers = heardPeerSupplier.get();
     List<Peer> votingPeers = heardPeers.stream().filter(peer -> peer.claimsToVote).toList();
     votingRoundTripNanos = selectQuorumValue(votingPeers, peer -> peer.roundTripNanos);

@@ -74,7 +74,6 @@ final class BlockPacerTests {
     assertThat(pacer.getPipelineDepth()).isEqualTo(3);
   }
 
-
   @Test
   void extendsTheIntervalWhileProcessingIsSlow() {
     long commitNanos = INTERVAL_NANOS * 7 / 4;
@@ -82,6 +81,7 @@ final class BlockPacerTests {
       proposeBlock(false);
       pacer.recordCommitted(sequence, nowNanos + commitNanos);
     }
-    assertThat(pacer.getIntervalNanos()).isBetween(INTERVAL_NANOS * 3 / 2 - 1000, INTERVAL_NANOS * 3 / 2);
+    assertThat(pacer.getIntervalNanos())
+        .isBetween(INTERVAL_NANOS * 3 / 2 - 1000, INTERVAL_NANOS * 3 / 2);
   }
 }

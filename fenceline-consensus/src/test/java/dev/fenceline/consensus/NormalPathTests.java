@@ -67,7 +67,10 @@ final class NormalPathTests {
 
   @Test
   void spacesCommitProofsAndSendsLastOneWhenIdle() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.COMMIT_PROOF_INTERVAL_US, 20_000L, Setting.MAX_BLOCK_INTERVAL_US, 8_000L));
+    TestGroup group =
+        TestGroup.createWarm(
+            Map.of(
+                Setting.COMMIT_PROOF_INTERVAL_US, 20_000L, Setting.MAX_BLOCK_INTERVAL_US, 8_000L));
     TestReplica follower = group.getReplica(3);
     long firstSequence = group.checker.getCommittedSequence();
     follower.keyring.verificationCount = 0;

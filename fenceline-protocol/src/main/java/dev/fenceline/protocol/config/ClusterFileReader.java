@@ -286,7 +286,8 @@ public final class ClusterFileReader {
     Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     for (ConfigNode field : node.getFields()) {
       // A cluster file of an earlier release may have these removed settings.
-      if (List.of("handover_steal_percent", "all_to_all_votes", "block_interval_percent").contains(field.getKey())) {
+      if (List.of("handover_steal_percent", "all_to_all_votes", "block_interval_percent")
+          .contains(field.getKey())) {
         continue;
       }
       Setting setting = field.parseWith(() -> Setting.parseKey(field.getKey()));

@@ -48,7 +48,8 @@ final class FlushSchedule {
   /**
    * Returns how long the queued requests wait. A flush waits for the regular flushes that are due
    * within a third of an interval, until they are a sixth of an interval late. Other requests wait
-   * for any flush until it is half an interval late, and at most two intervals after the last block.
+   * for any flush until it is half an interval late, and at most two intervals after the last
+   * block.
    */
   long getWaitNanos(long nowNanos) {
     long waitNanos = 0;

@@ -54,7 +54,10 @@ final class OrderTimer {
             .setLeaderQueueUs(toMicros(block.proposalNanos - batch.arrivalNanos))
             .setPreparePhaseUs(toMicros(block.preparedNanos - block.proposalNanos))
             .setCommitPhaseUs(toMicros(nowNanos - block.preparedNanos))
-            .setQuorumRoundTripUs(environment.config().getProtocolVersion().reportsRoundTrips() ? toMicros(consensus.getQuorumRoundTripNanos()) : 0)
+            .setQuorumRoundTripUs(
+                environment.config().getProtocolVersion().reportsRoundTrips()
+                    ? toMicros(consensus.getQuorumRoundTripNanos())
+                    : 0)
             .build();
     observer.onBatchOrdered(times);
     return times;

@@ -291,9 +291,7 @@ final class SubmitService {
           ErrorCode.INVALID_ARGUMENT, "certified_results has an invalid proof");
     }
     // A follower times what it forwards, so a client's announced flush must not delay it.
-    pending.isUrgent =
-        submit.getIsUrgent()
-            || (isForwarded && source.isReplicaOf(self.group()));
+    pending.isUrgent = submit.getIsUrgent() || (isForwarded && source.isReplicaOf(self.group()));
     pool.addBatch(pending);
     if (submit.getNextFlushUs() != 0 && !isForwarded && consensus.isLeader()) {
       pool.recordFlush(pending, Integer.toUnsignedLong(submit.getNextFlushUs()) * 1000);

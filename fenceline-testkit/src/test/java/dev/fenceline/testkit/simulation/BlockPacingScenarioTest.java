@@ -2,11 +2,11 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.testkit.workload.DecisionSource;
 import dev.fenceline.testkit.workload.PlannedDecision;

@@ -7,7 +7,6 @@ import dev.fenceline.client.CommitTrace;
 import dev.fenceline.client.CommitTrace.Stage;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionListener;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Frame;
 import java.time.Duration;
@@ -22,8 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class CommitTraceScenarioTest implements DecisionListener {
   private static final Duration DELAY = Duration.ofMillis(40);
 
-  private final Scenario scenario =
-      new Scenario(ClusterPlan.createDefault(1));
+  private final Scenario scenario = new Scenario(ClusterPlan.createDefault(1));
   private final List<CommitTrace> traces = new ArrayList<>();
   private long traceNanos;
 

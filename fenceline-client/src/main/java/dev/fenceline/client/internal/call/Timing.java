@@ -21,7 +21,10 @@ public final class Timing {
   /** The first pause between attempts. */
   public static final long MIN_BACKOFF_NANOS = 2_500_000;
 
-  /** Reads of a group whose commits take this much longer than their round trips wait for other packets. */
+  /**
+   * Reads of a group whose commits take this much longer than their round trips wait for other
+   * packets.
+   */
   public static final long SLOW_COMMIT_NANOS = toNanos(24);
 
   /**

@@ -83,8 +83,13 @@ public final class AdmissionWindow {
     allowance.accumulateAndGet(BASE_WINDOW, Math::min);
   }
 
-  /** Renews the allowance, and returns whether there is a limit, which needs further ticks. {@code oldestAgeNanos} excludes {@code distanceNanos}, the time that any request spends between distant sites. */
-  boolean updateWindow(long nowNanos, int unansweredCount, long oldestAgeNanos, long distanceNanos) {
+  /**
+   * Renews the allowance, and returns whether there is a limit, which needs further ticks. {@code
+   * oldestAgeNanos} excludes {@code distanceNanos}, the time that any request spends between
+   * distant sites.
+   */
+  boolean updateWindow(
+      long nowNanos, int unansweredCount, long oldestAgeNanos, long distanceNanos) {
 
     long elapsedNanos = Math.max(0, nowNanos - lastTickNanos);
     lastTickNanos = nowNanos;
@@ -107,7 +112,9 @@ public final class AdmissionWindow {
     lateDurationNanos = isLate ? lateDurationNanos + (isDraining ? 0 : Timing.TICK_NANOS) : 0;
     // While the calls keep their usual rate, the queue is that rate times its age.
     double explainedCount =
-        peakAnswerCount * (oldestAgeNanos + Timing.TARGET_DELAY_NANOS + distanceNanos) / Timing.STALL_NANOS;
+        peakAnswerCount
+            * (oldestAgeNanos + Timing.TARGET_DELAY_NANOS + distanceNanos)
+            / Timing.STALL_NANOS;
     boolean isQueueing =
         lateDurationNanos > Timing.STALL_NANOS && oldestAgeNanos > 2 * Timing.TARGET_DELAY_NANOS;
     boolean isSlow =
@@ -122,7 +129,10 @@ public final class AdmissionWindow {
         isCongested
             ? Timing.CONGESTION_NANOS
             : Math.max(0, remainingCongestionNanos - recoveryNanos);
-    allowance.set(remainingCongestionNanos == 0 ? UNLIMITED : computeAllowance(unansweredCount, distanceNanos));
+    allowance.set(
+        remainingCongestionNanos == 0
+            ? UNLIMITED
+            : computeAllowance(unansweredCount, distanceNanos));
     return remainingCongestionNanos > 0;
   }
 

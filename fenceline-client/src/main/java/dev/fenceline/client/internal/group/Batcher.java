@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Flushes the queues of all groups together, in one wake-up. A request waits at one place. A client
- * that is busy flushes once in each block interval, and each flush starts its groups' blocks. Any other client flushes at
- * once, and leaves the batching to the leaders. See journal/block-cost.md.
+ * that is busy flushes once in each block interval, and each flush starts its groups' blocks. Any
+ * other client flushes at once, and leaves the batching to the leaders. See journal/block-cost.md.
  */
 public final class Batcher {
   /** Messages for one group that wait for a flush. */

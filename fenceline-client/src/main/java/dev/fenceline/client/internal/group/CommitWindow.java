@@ -100,8 +100,7 @@ public final class CommitWindow {
     }
     decayRecentCost();
     long targetNanos = Timing.TARGET_DELAY_NANOS / 2 + health.getDistanceNanos();
-    return unansweredCost
-        < LIMIT_INCREMENT + recentCost * targetNanos / Timing.STALL_NANOS;
+    return unansweredCost < LIMIT_INCREMENT + recentCost * targetNanos / Timing.STALL_NANOS;
   }
 
   private void decayRecentCost() {

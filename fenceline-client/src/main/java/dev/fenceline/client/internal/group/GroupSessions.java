@@ -43,7 +43,11 @@ public final class GroupSessions implements Endpoint {
     this.ticker = ticker;
     this.outages = outages;
     this.forkListener = forkListener;
-    this.batcher = new Batcher(environment.scheduler(), environment.config().getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000, ticker::getLagNanos);
+    this.batcher =
+        new Batcher(
+            environment.scheduler(),
+            environment.config().getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000,
+            ticker::getLagNanos);
     this.relayPolicy = new RelayPolicy(environment.scheduler(), batcher);
     this.sessionsByGroup = new GroupSession[environment.config().groupCount()];
     this.admissionWindows = new AdmissionWindow[sessionsByGroup.length];

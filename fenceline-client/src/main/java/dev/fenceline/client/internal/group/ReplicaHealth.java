@@ -208,6 +208,8 @@ public final class ReplicaHealth {
   /** A group is stalled if a request is late, and it has completed none in that time. */
   void checkProgress(long nowNanos, int newUnansweredCount, long oldestAgeNanos) {
     unansweredCount = newUnansweredCount;
-    isStalled = Math.min(oldestAgeNanos, nowNanos - lastProgressNanos) > Timing.MIN_TIMEOUT_NANOS + getDistanceNanos();
+    isStalled =
+        Math.min(oldestAgeNanos, nowNanos - lastProgressNanos)
+            > Timing.MIN_TIMEOUT_NANOS + getDistanceNanos();
   }
 }

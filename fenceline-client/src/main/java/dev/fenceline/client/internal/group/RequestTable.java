@@ -189,8 +189,9 @@ public final class RequestTable {
         admission.updateWindow(
             nowNanos,
             unansweredCount,
-            Math.max(oldestAgeNanos - health.getDistanceNanos(), commitWindow.getLongestWaitNanos()),
- health.getDistanceNanos());
+            Math.max(
+                oldestAgeNanos - health.getDistanceNanos(), commitWindow.getLongestWaitNanos()),
+            health.getDistanceNanos());
     return hasWindow || leaderBypassNanos != null || !requestsById.isEmpty();
   }
 

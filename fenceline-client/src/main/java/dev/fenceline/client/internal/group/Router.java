@@ -76,9 +76,7 @@ public final class Router {
     }
     Connection leader = connections.get(view.getLeaderIndex());
     boolean isFlushed =
-        isUrgent
-            && !policy.isSaturated()
-            && health.getProcessingNanos() < Timing.SLOW_COMMIT_NANOS;
+        isUrgent && !policy.isSaturated() && health.getProcessingNanos() < Timing.SLOW_COMMIT_NANOS;
     if (isFlushed) {
       scheduler.execute(leader::flush);
     }

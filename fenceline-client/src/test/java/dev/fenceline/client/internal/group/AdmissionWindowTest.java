@@ -161,7 +161,8 @@ final class AdmissionWindowTest {
       for (Client client : clients) {
         long oldestNanos = Objects.requireNonNullElse(client.sendTimesNanos.peek(), nowNanos);
         maxAgeNanos = Math.max(maxAgeNanos, nowNanos - oldestNanos);
-        client.window.updateWindow(nowNanos, client.sendTimesNanos.size(), nowNanos - oldestNanos, 0);
+        client.window.updateWindow(
+            nowNanos, client.sendTimesNanos.size(), nowNanos - oldestNanos, 0);
       }
     }
   }

@@ -91,7 +91,8 @@ final class BatcherTest {
   @ValueSource(ints = {0, 3, 5})
   void flushesAtMultiplesOfTheIntervalOnTheWallClock(int startDelayMs) {
     scheduler.advance(startDelayMs);
-    long offsetNanos = Timing.toNanos(scheduler.getWallClockMillis()) - scheduler.getMonotonicNanos();
+    long offsetNanos =
+        Timing.toNanos(scheduler.getWallClockMillis()) - scheduler.getMonotonicNanos();
     List<Long> times = runBusySecond(4).get(0).flushTimesNanos;
     assertThat(times.subList(20, times.size()))
         .isNotEmpty()

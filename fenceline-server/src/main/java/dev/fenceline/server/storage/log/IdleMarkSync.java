@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * previous sync, so no vote waits for a second one.
  */
 final class IdleMarkSync implements AutoCloseable {
-  /** Just above twice the default max_block_interval_us, the longest gap in a busy log. */
+  /** Above twice the default max_block_interval_us, the longest gap in a busy log. */
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
 
   private final Path directory;
