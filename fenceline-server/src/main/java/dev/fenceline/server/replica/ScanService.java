@@ -10,33 +10,17 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.InputFailures;
-import dev.fenceline.protocol.runtime.Scheduler;
-import dev.fenceline.protocol.runtime.TokenBucket;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.ScanRequest;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 
-/**
- * Answers the pages of snapshots. Each passes the read barrier, and then runs in slices, for one
- * reader after another, within {@code scan_cpu_percent} of the event loop.
- */
+/** Answers the pages of snapshots. Each passes the read barrier, and then the {@link ScanQueue}. */
 final class ScanService {
-  private static final int SLICE_MICROS = 250;
-
-  /** Ends a slice on a clock that stands still during a task. */
-  private static final int MAX_STEPS_PER_SLICE = 256;
-
-  /** An idle replica saves up its share of this time, so that one listing runs at full speed. */
-  private static final int BURST_SECONDS = 10;
-
   private static final int BYTES_PER_SCAN = 16 << 10;
 
   /** For the scans of all principals, at the barrier and in the queues. */
@@ -44,23 +28,16 @@ final class ScanService {
 
   private static final long RESERVED_WAITING_BYTES = 1 << 20;
 
-  private final Scheduler scheduler;
   private final Consensus consensus;
   private final ExecutionChain chain;
   private final BackgroundExecution background;
   private final ReadBarrier readBarrier;
   private final RestoreStatus restoreStatus;
   private final FileWithdrawals withdrawals;
-  private final TokenBucket cpuMicros;
-  private final long pauseNanos;
+  private final ScanQueue queue;
   private final Map<ReadKey, Scan> scans = new HashMap<>();
-
-  /** The scans that have passed the barrier, by reader, in the order in which those are served. */
-  private final LinkedHashMap<Principal, Deque<Scan>> queues = new LinkedHashMap<>();
-
   private final SharedCapacity<Principal> waitingBytes =
       new SharedCapacity<>(MAX_WAITING_BYTES, RESERVED_WAITING_BYTES);
-  private boolean isSliceScheduled;
 
   ScanService(
       Environment environment,
@@ -70,17 +47,17 @@ final class ScanService {
       ReadBarrier readBarrier,
       RestoreStatus restoreStatus,
       FileWithdrawals withdrawals) {
-    this.scheduler = environment.scheduler();
     this.consensus = consensus;
     this.chain = chain;
     this.background = background;
     this.readBarrier = readBarrier;
     this.restoreStatus = restoreStatus;
     this.withdrawals = withdrawals;
-    long percent = environment.config().getSetting(Setting.SCAN_CPU_PERCENT);
-    double microsPerSecond = percent * 10_000.0;
-    this.cpuMicros = new TokenBucket(scheduler, microsPerSecond, microsPerSecond * BURST_SECONDS);
-    this.pauseNanos = SLICE_MICROS * 1000L * 100 / percent;
+    this.queue =
+        new ScanQueue(
+            environment.scheduler(),
+            this::runWhenIdle,
+            environment.config().getSetting(Setting.SCAN_CPU_PERCENT));
   }
 
   void onScan(Connection connection, ScanRequest request) {
@@ -100,60 +77,30 @@ final class ScanService {
       return;
     }
     scan.retainScan();
-    background.runWhenIdle(() -> startScan(scan));
+    runWhenIdle(() -> InputFailures.runFrameHandler(connection, () -> startScan(scan)));
   }
 
   private void startScan(Scan scan) {
     scan.releaseScan();
     if (consensus.isActive()) {
       scans.put(scan.key, scan);
-      long startNanos = scheduler.getMonotonicNanos();
-      readBarrier.addWaiter(scan, scan.byteCount);
-      chargeTime(startNanos);
+      queue.runCharged(() -> readBarrier.addWaiter(scan, scan.byteCount));
     } else {
       scan.sendRefusal(
           new RefusalException(ErrorCode.UNAVAILABLE, "the replica is recovering").getRefusal());
     }
   }
 
-  private void scheduleSlice() {
-    if (isSliceScheduled || queues.isEmpty()) {
-      return;
-    }
-    isSliceScheduled = true;
-    if (cpuMicros.hasTokens(1)) {
-      scheduler.execute(() -> background.runWhenIdle(this::runSlice));
-    } else {
-      scheduler.schedule(
-          pauseNanos,
-          () -> {
-            isSliceScheduled = false;
-            scheduleSlice();
-          });
-    }
+  /** Collects the output of a finished execution first, so that no scan is charged for it. */
+  private void runWhenIdle(Runnable task) {
+    background.runWhenIdle(
+        () -> {
+          chain.awaitExecution();
+          task.run();
+        });
   }
 
-  private void runSlice() {
-    isSliceScheduled = false;
-    StateMachine engine = chain.getEngine();
-    long startNanos = scheduler.getMonotonicNanos();
-    Map.Entry<Principal, Deque<Scan>> next = queues.pollFirstEntry();
-    Deque<Scan> queue = next.getValue();
-    if (queue.element().runSteps(engine, startNanos + SLICE_MICROS * 1000L)) {
-      queue.remove().releaseScan();
-    }
-    if (!queue.isEmpty()) {
-      queues.put(next.getKey(), queue);
-    }
-    chargeTime(startNanos);
-    scheduleSlice();
-  }
-
-  private void chargeTime(long startNanos) {
-    cpuMicros.takeTokens((int) ((scheduler.getMonotonicNanos() - startNanos) / 1000));
-  }
-
-  private final class Scan extends ReadBarrier.Waiter {
+  private final class Scan extends ReadBarrier.Waiter implements ScanQueue.Job {
     private final ReadKey key;
     private final ResourceScan progress;
     private final boolean isBarrierOnly;
@@ -180,24 +127,22 @@ final class ScanService {
       waitingBytes.addUsage(connection.getPeer(), -byteCount);
     }
 
-    /** Returns whether the scan has ended. */
-    boolean runSteps(StateMachine engine, long deadlineNanos) {
+    @Override
+    public boolean runStep() {
       try {
-        for (int count = 0; connection.isConnected(); count++) {
-          if (count == MAX_STEPS_PER_SLICE || scheduler.getMonotonicNanos() - deadlineNanos > 0) {
+        if (connection.isConnected()) {
+          ScanAnswer page = chain.getEngine().runScanStep(progress);
+          if (page == null) {
             return false;
           }
-          ScanAnswer page = engine.runScanStep(progress);
-          if (page != null) {
-            sendPage(page);
-            break;
-          }
+          sendPage(page);
         }
       } catch (RefusalException exception) {
         sendRefusal(exception.getRefusal());
       } catch (RuntimeException exception) {
         InputFailures.handleFailure(connection, exception);
       }
+      releaseScan();
       return true;
     }
 
@@ -224,8 +169,7 @@ final class ScanService {
         sendPage(ScanAnswer.getDefaultInstance());
       } else {
         retainScan();
-        queues.computeIfAbsent(connection.getPeer(), _ -> new ArrayDeque<>()).add(this);
-        scheduleSlice();
+        queue.addJob(connection.getPeer(), this);
       }
     }
 

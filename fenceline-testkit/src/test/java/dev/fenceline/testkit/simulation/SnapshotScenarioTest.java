@@ -38,6 +38,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +170,26 @@ final class SnapshotScenarioTest {
     assertThat(scenario.awaitResult(snapshot.listLeasesByHolder("vessel-499")).items())
         .extracting(ReadSnapshot.HeldLease::start)
         .containsExactly(4_990L, 9_990L, 14_990L, 19_990L, 24_990L);
+  }
+
+  /** Pages that wait in the client do not time out, so each still costs only 3 replicas. */
+  @Test
+  void keepsFourPagesInFlightAndAsksThreeFollowersForEach() {
+    startCluster(ClusterPlan.createDefault(1));
+    ReadSnapshot snapshot = openSnapshot(TERMINAL);
+    List<Scenario.HeldFrame> requests = new ArrayList<>();
+    Runnable stopHolding = scenario.holdFrames(requests, (_, _, frame) -> frame.hasScan());
+
+    var pages = Stream.generate(snapshot::listResources).limit(20).toList();
+    cluster.runFor(Duration.ofMillis(200));
+    assertThat(requests).hasSize(4 * 3);
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(requests)
+        .hasSize(4 * (3 + 6))
+        .noneMatch(request -> request.receiver().equals(cluster.getLeader(0).getPrincipal()));
+    stopHolding.run();
+    pages.forEach(page -> assertThat(scenario.awaitResult(page).items()).isEmpty());
   }
 
   @Test

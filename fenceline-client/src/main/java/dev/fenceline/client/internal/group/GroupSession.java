@@ -39,6 +39,7 @@ public final class GroupSession {
   public final AdmissionWindow admission;
   public final CommitWindow commitWindow;
   public final Submitter submitter;
+  public final ScanWindow scanWindow = new ScanWindow();
 
   /** By replica index. */
   public final List<ReadBacklog> readBacklogs;

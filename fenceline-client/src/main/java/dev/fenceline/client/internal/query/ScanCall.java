@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.call.PendingCall;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.PendingRequest;
@@ -50,9 +51,16 @@ final class ScanCall extends PendingCall<ScanAnswer> {
 
     @Override
     protected void onTimeout(long nowNanos) {
-      // The table then sends the request to every replica.
-      widenRequest();
-      isOverdue = hasMaxTimeout();
+      // A timeout is most often overload, which should spare the leader. The table then resends.
+      int leaderIndex = getSession().view.getLeaderIndex();
+      boolean sparesLeader = !hasTimedOut() && leaderIndex >= 0;
+      recipientMask |= Router.ALL_REPLICAS & ~(sparesLeader ? 1 << leaderIndex : 0);
+      fullAnswerMask = Router.ALL_REPLICAS;
+      isOverdue = getSession().requests.getAgeNanos(this) >= Timing.MAX_TIMEOUT_NANOS;
+      if (isOverdue) {
+        // The page may wait for a reservation whose home is down, which others need not do.
+        getSession().scanWindow.removePage(sender);
+      }
       failIfRefused();
     }
 
@@ -84,6 +92,7 @@ final class ScanCall extends PendingCall<ScanAnswer> {
   private final @Nullable ByteString[] digests = new ByteString[Quorums.GROUP_SIZE];
   private final Map<ByteString, ByteString> answersByDigest = new HashMap<>();
   private final RefusalTally refusals = new RefusalTally();
+  private final Runnable sender = this::sendRequest;
   private long id;
 
   /** The replicas that were asked first. */
@@ -112,6 +121,14 @@ final class ScanCall extends PendingCall<ScanAnswer> {
 
   @Override
   protected void onStart() {
+    if (query.getTimestamp() == 0) {
+      sendRequest();
+    } else {
+      getSession().scanWindow.addPage(sender);
+    }
+  }
+
+  private void sendRequest() {
     id = sessions.createMessageId();
     GroupSession session = getSession();
     FencelineException distrust = session.health.findDistrust();
@@ -131,6 +148,7 @@ final class ScanCall extends PendingCall<ScanAnswer> {
   @Override
   protected void onFinish() {
     getSession().requests.removeRequest(id);
+    getSession().scanWindow.removePage(sender);
   }
 
   @Override
@@ -150,14 +168,10 @@ final class ScanCall extends PendingCall<ScanAnswer> {
             || ((fullAnswerMask & 1 << replicaIndex) != 0 && !answersByDigest.containsKey(digest)));
   }
 
-  private void widenRequest() {
-    recipientMask = Router.ALL_REPLICAS;
-    fullAnswerMask = Router.ALL_REPLICAS;
-  }
-
   private void askAllReplicas() {
     if (recipientMask != Router.ALL_REPLICAS) {
-      widenRequest();
+      recipientMask = Router.ALL_REPLICAS;
+      fullAnswerMask = Router.ALL_REPLICAS;
       for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
         exchange.sendToReplica(index);
       }
