@@ -93,7 +93,7 @@ The target of 100 ms is missed, and format 1 was the fastest. At 750/s, `e390ed0
 
 ## Not tried
 
-- Sending a frame that holds only verdicts under the next block's proof, to save leaders' signature checks.
+- Sending a frame that holds only verdicts under the next block's proof, to save leaders' signature checks. That was [built later](shared-proofs.md).
 - Format 1 from parallel votes and a pushed verdict. That would leave home last to replay only.
 - Sending retries at once only while they are rare, or letting the hot account's group decide last.
 

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -117,7 +118,11 @@ final class BlockExecutor {
       results.setReply(verdictIndex, Results.encodeVerdict(settled.verdict().toBuilder()));
       results.outboundResults.add(
           new StateMachine.OutboundResult(
-              verdictIndex++, settled.attempt(), /* isVote= */ false, settled.isContended()));
+              verdictIndex++,
+              settled.attempt(),
+              /* isVote= */ false,
+              settled.isContended(),
+              settled.verdict().getOutcome().getBranch()));
     }
     preparedByteCount = 0;
     List<PendingRequest> reads = new ArrayList<>();
@@ -191,7 +196,11 @@ final class BlockExecutor {
     if (isVote ? attempt.isParallel() : kind == Result.KindCase.VERDICT) {
       results.outboundResults.add(
           new StateMachine.OutboundResult(
-              request.resultIndex, attempt, isVote, request.parsed.getAgeProof().hasProof()));
+              request.resultIndex,
+              attempt,
+              isVote,
+              request.parsed.getAgeProof().hasProof(),
+              Candidate.getDefaultInstance()));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.crypto.MerkleTree;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -77,9 +78,17 @@ public interface StateMachine {
       List<OutboundResult> outboundResults,
       @Nullable Checkpoint checkpoint) {}
 
-  /** A vote or a verdict that the other groups of {@code attempt} need. */
+  /**
+   * A vote or a verdict that the other groups of {@code attempt} need.
+   *
+   * @param votedWinner the candidate that forwarded votes have committed, or one without parts
+   */
   record OutboundResult(
-      int resultIndex, ParsedAttempt attempt, boolean isVote, boolean isContended) {}
+      int resultIndex,
+      ParsedAttempt attempt,
+      boolean isVote,
+      boolean isContended,
+      Candidate votedWinner) {}
 
   /** The entries that were reserved or queued on some resources at one point. */
   interface Barrier {

@@ -71,7 +71,7 @@ record FrameDispatcher(
           submitService.onSubmit(connection, submit);
         }
       }
-      case CERTIFIED_RESULTS -> resultReceiver.onResults(peer, frame.getCertifiedResults());
+      case CERTIFIED_RESULTS -> resultReceiver.onResults(connection, frame.getCertifiedResults());
       case DELIVERY_REPORT -> {
         if (peer.isReplicaOf(self.group())) {
           deliveryReporter.onReportRequest(peer, frame.getDeliveryReport().getGroup());

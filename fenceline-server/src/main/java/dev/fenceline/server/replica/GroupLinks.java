@@ -23,6 +23,9 @@ final class GroupLinks {
   /** Of all frames that await a handshake. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
+  /** A silent connection may be broken, and has no packet to acknowledge. */
+  private static final long SHARED_LINK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private static final class Link {
     final Connection connection;
     long lastUsedNanos;
@@ -37,6 +40,10 @@ final class GroupLinks {
   private final Environment environment;
   private BitSet neighborGroups;
   private final Map<Principal, Link> links = new LinkedHashMap<>();
+
+  /** The connections on which replicas of lower groups have recently sent results. */
+  private final Map<Principal, Link> sharedLinks = new LinkedHashMap<>();
+
   private final List<QueuedFrame> queuedFrames = new ArrayList<>();
   private int queuedByteCount;
 
@@ -59,6 +66,26 @@ final class GroupLinks {
         links.computeIfAbsent(replica, _ -> new Link(environment.network().getConnection(replica)));
     link.lastUsedNanos = environment.scheduler().getMonotonicNanos();
     return link.connection;
+  }
+
+  /** Call it when valid results arrive on {@code connection}. */
+  void recordResults(Connection connection) {
+    if (connection.getPeer().group() < environment.keyring().getPrincipal().group()) {
+      Link link = new Link(connection);
+      link.lastUsedNanos = environment.scheduler().getMonotonicNanos();
+      sharedLinks.put(connection.getPeer(), link);
+    }
+  }
+
+  /**
+   * Like {@link #sendFrame}, but two replicas that exchange results both use the connection of the
+   * lower group's, so that their data packets carry the TCP acknowledgements.
+   */
+  void sendResults(Principal replica, Frame frame) {
+    Link shared = sharedLinks.get(replica);
+    if (shared == null || !shared.connection.send(frame)) {
+      sendFrame(replica, frame);
+    }
   }
 
   /** Sends the frame now or after a prompt handshake, and otherwise drops it. */
@@ -92,6 +119,9 @@ final class GroupLinks {
       neighborGroups.stream().forEach(this::connectGroup);
     }
     sendQueuedFrames();
+    sharedLinks
+        .values()
+        .removeIf(link -> nowNanos - link.lastUsedNanos > SHARED_LINK_TIMEOUT_NANOS);
     for (Link link : List.copyOf(links.values())) {
       if (nowNanos - link.lastUsedNanos > IDLE_TIMEOUT_NANOS) {
         links.remove(link.connection.getPeer());

@@ -75,7 +75,7 @@ final class ReplicaApplication implements Application {
         && services.consensus.isActive()
         && ledEpoch != services.consensus.getEpoch()) {
       ledEpoch = services.consensus.getEpoch();
-      services.resultForwarder.repeatRecentBlocks(services.chain);
+      services.resultForwarder.repeatRecentBlocks();
       services.scheduleResolution();
     }
     for (CommittedBlock block : services.chain.commitBlocks(sequence, proof)) {

@@ -134,7 +134,7 @@ final class ReplicaServices {
             configService.getWithdrawals());
     streamService = new StreamService(environment, chain, store, configService.getWithdrawals());
     groupLinks = new GroupLinks(environment);
-    resultForwarder = new ResultForwarder(environment, consensus, groupLinks);
+    resultForwarder = new ResultForwarder(environment, consensus, groupLinks, chain);
     deliveryReporter = new DeliveryReporter(environment, consensus, groupLinks);
     deliveryAudit = new DeliveryAudit(environment.scheduler(), consensus, resultForwarder);
     resolver =
@@ -172,7 +172,8 @@ final class ReplicaServices {
             submitService,
             resolver,
             resultForwarder,
-            new ResultReceiver(foreignProofs, forkDetector, submitService, deliveryReporter),
+            new ResultReceiver(
+                foreignProofs, forkDetector, submitService, deliveryReporter, groupLinks),
             deliveryReporter,
             deliveryAudit,
             diskSpace,

@@ -18,10 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a committed block's results to the leaders of the groups that need them, with one proof for
  * each. It never retransmits: a participant's {@link Resolver} asks for what is missing.
+ *
+ * <p>Verdicts that the recipient derives from the votes wait for a later block's frame. They share
+ * its packet and, by the receipt chain, its signatures. See journal/shared-proofs.md.
  */
 final class ResultForwarder {
   /** A new leader sends these again, since its predecessor may have failed before it did. */
@@ -29,15 +33,28 @@ final class ResultForwarder {
 
   static final int MAX_SUBSCRIPTION_MS = 30_000;
 
+  /** The first tick after this age sends a deferred verdict, well before a resolver asks for it. */
+  private static final long MIN_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A longer chain adds more bytes to the recipient's block than its signatures are worth. */
+  private static final int MAX_CHAINED_RECEIPTS = 16;
+
+  /** The results of one block for one recipient. */
+  private record Delivery(CommittedBlock block, List<ResultRoute> routes, long createdAtNanos) {}
+
   private record Subscription(Connection connection, long endNanos) {}
 
   private final Scheduler scheduler;
   private final Consensus consensus;
   private final GroupLinks links;
+  private final ExecutionChain chain;
+  private final Map<Principal, List<Delivery>> deferredDeliveries = new LinkedHashMap<>();
   private final Map<Principal, Subscription> subscriptions = new LinkedHashMap<>();
   private ClusterConfig config;
 
-  ResultForwarder(Environment environment, Consensus consensus, GroupLinks links) {
+  ResultForwarder(
+      Environment environment, Consensus consensus, GroupLinks links, ExecutionChain chain) {
+    this.chain = chain;
     this.scheduler = environment.scheduler();
     this.config = environment.config();
     this.consensus = consensus;
@@ -69,9 +86,16 @@ final class ResultForwarder {
 
   void onTick(long nowNanos) {
     subscriptions.values().removeIf(entry -> nowNanos - entry.endNanos > 0);
+    new LinkedHashMap<>(deferredDeliveries)
+        .forEach(
+            (recipient, deliveries) -> {
+              if (nowNanos - deliveries.getFirst().createdAtNanos >= MIN_DEFERRAL_NANOS) {
+                sendDeliveries(recipient, deliveries);
+              }
+            });
   }
 
-  void repeatRecentBlocks(ExecutionChain chain) {
+  void repeatRecentBlocks() {
     for (int age = REPEATED_BLOCK_COUNT - 1; age >= 0; age--) {
       chain.listRecentBlocks(chain.getCommittedSequence() - age).stream()
           .findFirst()
@@ -85,17 +109,58 @@ final class ResultForwarder {
         || (!consensus.isLeader() && subscriptions.isEmpty())) {
       return;
     }
-    CommitProof proof = block.createProof();
-    if (proof == null) {
-      return;
-    }
     Map<Principal, List<ResultRoute>> routesByRecipient = new LinkedHashMap<>();
     for (ResultRoute route : block.routes()) {
       for (Principal recipient : listRecipients(route)) {
         routesByRecipient.computeIfAbsent(recipient, _ -> new ArrayList<>()).add(route);
       }
     }
-    routesByRecipient.forEach((recipient, routes) -> sendResults(recipient, block, proof, routes));
+    long nowNanos = scheduler.getMonotonicNanos();
+    routesByRecipient.forEach(
+        (recipient, routes) -> {
+          List<Delivery> deliveries =
+              deferredDeliveries.computeIfAbsent(recipient, _ -> new ArrayList<>());
+          deliveries.add(new Delivery(block, routes, nowNanos));
+          if (!canDefer(recipient, routes)) {
+            sendDeliveries(recipient, deliveries);
+          }
+        });
+  }
+
+  /** A subscriber has missed results, so it may lack a vote. */
+  private boolean canDefer(Principal recipient, List<ResultRoute> routes) {
+    return !subscriptions.containsKey(recipient)
+        && routes.stream().allMatch(route -> route.derivingGroups().contains(recipient.group()));
+  }
+
+  private void sendDeliveries(Principal recipient, List<Delivery> deliveries) {
+    deferredDeliveries.remove(recipient);
+    CommittedBlock lastBlock = deliveries.getLast().block;
+    for (Delivery delivery : deliveries) {
+      CommitProof proof = createSharedProof(delivery.block, lastBlock);
+      if (proof != null) {
+        sendResults(recipient, delivery.block, proof, delivery.routes);
+      }
+    }
+  }
+
+  /**
+   * Returns a proof of {@code block} with the signatures of {@code lastBlock}, or with its own if
+   * the receipts between them are too many or no longer in memory.
+   */
+  private @Nullable CommitProof createSharedProof(CommittedBlock block, CommittedBlock lastBlock) {
+    long distance = lastBlock.sequence() - block.sequence();
+    List<CommittedBlock> recentBlocks = chain.listRecentBlocks(block.sequence());
+    if (distance <= 0
+        || distance > recentBlocks.size()
+        || distance + lastBlock.receipts().size() > MAX_CHAINED_RECEIPTS) {
+      return block.createProof();
+    }
+    CommitProof.Builder proof = CommitProof.newBuilder().addAllSignatures(lastBlock.signatures());
+    recentBlocks
+        .subList(0, (int) distance)
+        .forEach(ancestor -> proof.addReceipts(ancestor.results().getReceipt()));
+    return proof.addAllReceipts(lastBlock.receipts()).build();
   }
 
   private Set<Principal> listRecipients(ResultRoute route) {
@@ -139,7 +204,7 @@ final class ResultForwarder {
       }
       Frame frame = Frame.newBuilder().setCertifiedResults(results).build();
       if (subscription == null || !subscription.connection.send(frame)) {
-        links.sendFrame(recipient, frame);
+        links.sendResults(recipient, frame);
       }
     }
   }

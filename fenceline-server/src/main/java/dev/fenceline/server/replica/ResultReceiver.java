@@ -4,6 +4,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Receipt;
 
@@ -12,14 +13,16 @@ record ResultReceiver(
     ForeignProofs foreignProofs,
     ForkDetector forkDetector,
     SubmitService submitService,
-    DeliveryReporter deliveryReporter) {
+    DeliveryReporter deliveryReporter,
+    GroupLinks links) {
   /** Returns whether one more request or result fits in a batch that has {@code count} of them. */
   static boolean hasRoom(int count, int byteCount) {
     return count < Limits.MAX_REQUESTS_PER_BATCH && byteCount < Limits.MAX_BATCH_BYTES / 2;
   }
 
   /** A follower forwards and times the results, like any verified batch. */
-  void onResults(Principal sender, CertifiedResults results) {
+  void onResults(Connection connection, CertifiedResults results) {
+    Principal sender = connection.getPeer();
     if (results.getVerdictsCount() == 0 && results.getVotesCount() == 0) {
       return;
     }
@@ -29,6 +32,7 @@ record ResultReceiver(
       if (!sender.isReplicaOf(receipt.getGroup())) {
         return;
       }
+      links.recordResults(connection);
       deliveryReporter.recordDelivery(sender, receipt);
       if (!forkDetector.isForked(receipt.getGroup())) {
         submitService.submitResults(sender, results);

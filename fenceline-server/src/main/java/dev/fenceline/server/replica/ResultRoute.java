@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.GroupFence;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,9 +16,16 @@ import java.util.List;
  *
  * @param isVote whether the result is a vote; otherwise it is a verdict
  * @param leaders for each such group, the encoded leader of the epoch that the attempt names
+ * @param derivingGroups the groups that apply this verdict from the votes, and need it only to
+ *     discard their own
  */
 record ResultRoute(
-    int resultIndex, int coordinator, boolean isVote, boolean isUrgent, IntArrayList leaders) {
+    int resultIndex,
+    int coordinator,
+    boolean isVote,
+    boolean isUrgent,
+    IntArrayList leaders,
+    IntList derivingGroups) {
 
   /**
    * With more participants they wait for the verdict, since exchanging votes has a quadratic cost.
@@ -42,7 +50,8 @@ record ResultRoute(
               attempt.getCoordinator(),
               isVote,
               isVote || result.isContended(),
-              leaders));
+              leaders,
+              listDerivingGroups(result)));
     }
     return routes;
   }
@@ -52,6 +61,21 @@ record ResultRoute(
     for (ResultRoute route : routes) {
       route.leaders().forEach((int leader) -> groups.set(Principal.decode(leader).group()));
     }
+    return groups;
+  }
+
+  /**
+   * A group outside the winner may have blocked its own candidates. It then counts no vote, and
+   * keeps its claim until the verdict arrives.
+   */
+  private static IntList listDerivingGroups(StateMachine.OutboundResult result) {
+    if (result.votedWinner().getPartsCount() == 0
+        || result.isContended()
+        || result.attempt().listVotingFences().size() > MAX_EXCHANGING_PARTICIPANTS) {
+      return IntList.of();
+    }
+    IntList groups = new IntArrayList(result.votedWinner().getPartsCount());
+    result.votedWinner().getPartsList().forEach(part -> groups.add(part.getGroup()));
     return groups;
   }
 

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,10 +39,11 @@ import java.util.function.UnaryOperator;
  * System properties such as {@code -Dlaunch_linger_ms=15} override settings. {@code -Drate} sets
  * the decisions per second, and {@code -Dsite_round_trip_ms} spreads each group over 3 sites.
  * {@code -Dhot} replaces the hot berth with another component, and {@code -Dcertificate_format=1}
- * commits with the home last.
+ * commits with the home last. {@code -Dgroups} and {@code -Dcoordinators} size the terminal.
  */
 final class LatencyStudy {
-  private static final int GROUP_COUNT = 3;
+  private static final int GROUP_COUNT = Integer.getInteger("groups", 3);
+  private static final int COORDINATOR_COUNT = Integer.getInteger("coordinators", 2);
   private static final int RATE = Integer.getInteger("rate", 500);
   private static final CertificateFormat FORMAT =
       CertificateFormat.fromVersion(Integer.getInteger("certificate_format", 2));
@@ -69,11 +71,21 @@ final class LatencyStudy {
   private final Map<String, Long> choiceNanosByName = new HashMap<>();
   private long loggedPartCount;
 
+  /** One entry for each proof whose signatures a recipient must verify. */
+  private final Set<List<?>> forwardedSignatures = new HashSet<>();
+
   private LatencyStudy(long seed) {
     var network = new NetworkProfile(900_000, 200_000, 1, 5_000_000_000L, 4096);
     cluster =
         new SimulatedCluster(
-            new ClusterPlan(GROUP_COUNT, 2, readSettings(), network, 700_000, Map.of(), Set.of()),
+            new ClusterPlan(
+                GROUP_COUNT,
+                COORDINATOR_COUNT,
+                readSettings(),
+                network,
+                700_000,
+                Map.of(),
+                Set.of()),
             seed,
             null);
   }
@@ -97,8 +109,9 @@ final class LatencyStudy {
   }
 
   private void runWorkload(long seed, double hotBerthRate, UnaryOperator<ClientOptions> variant) {
-    cluster.getCoordinator(0).changeOptions(variant);
-    cluster.getCoordinator(1).changeOptions(variant);
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+      cluster.getCoordinator(index).changeOptions(variant);
+    }
     separateSites(Long.getLong("site_round_trip_ms", 2));
     cluster.runFor(Duration.ofSeconds(1));
     observeBlocks();
@@ -157,6 +170,10 @@ final class LatencyStudy {
         && receiver.role() == Principal.Role.REPLICA
         && sender.group() != receiver.group()) {
       groupMessageCount++;
+      if (frame.hasCertifiedResults()) {
+        forwardedSignatures.add(
+            List.of(receiver, frame.getCertifiedResults().getProof().getSignatures(0)));
+      }
     }
     if (sender.role() == Principal.Role.COORDINATOR
         || receiver.role() == Principal.Role.COORDINATOR) {
@@ -226,10 +243,11 @@ final class LatencyStudy {
                     (double) batchCount / decisionCount,
                     (double) loggedPartCount / decisionCount));
     line.append(
-        ", submitted bytes %d, messages between groups %.2f, blocks %.2f, signature checks %.1f (client) and %.1f (replicas)"
+        ", submitted bytes %d, messages between groups %.2f, their proofs %.3f, blocks %.2f, signature checks %.1f (client) and %.1f (replicas)"
             .formatted(
                 submittedByteCount / decisionCount,
                 (double) groupMessageCount / decisionCount,
+                (double) forwardedSignatures.size() / decisionCount,
                 (double) cluster.getMonitor().getState().getBlockCount() / decisionCount,
                 (double) cluster.getSignatures().getVerificationCount(Principal.Role.COORDINATOR)
                     / decisionCount,

@@ -231,7 +231,7 @@ final class ParallelScenarioTest {
                 && sender.group() != receiver.group());
   }
 
-  private static Branch createCommands(int... groups) {
+  static Branch createCommands(int... groups) {
     return new Branch(
         Arrays.stream(groups)
             .<Effect>mapToObj(
