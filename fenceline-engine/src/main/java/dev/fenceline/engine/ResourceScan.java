@@ -113,7 +113,7 @@ public final class ResourceScan {
       return null;
     }
     Queries.checkBacklog(resource);
-    ResourceAnswer answer = undo.readState(resource, createLeaseQuery(name), state.backlog);
+    ResourceAnswer answer = undo.readState(resource, createLeaseQuery(name), state);
     undo = null;
     names.remove();
     return addResource(name, answer) ? null : page.build();

@@ -4,6 +4,7 @@ import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.calendar.OccupancyCache;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.ReadAhead;
 import dev.fenceline.engine.state.RowCache;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
@@ -44,6 +45,10 @@ final class ResourceTable {
   private static final int VERSION_BYTES = 8;
 
   final ResourceListing listing;
+
+  /** For scans, which read the rows that are not cached in the order of their keys. */
+  final ReadAhead readAhead;
+
   private final ExecutionRules rules;
   private final Authorizer authorizer;
   private final BlockBudget budget;
@@ -69,6 +74,7 @@ final class ResourceTable {
       WriteBuffer historyRows,
       RowCache cache,
       OccupancyCache occupancy) {
+    this.readAhead = new ReadAhead(reader);
     this.listing = new ResourceListing(reader);
     this.rules = rules;
     this.authorizer = authorizer;
@@ -185,7 +191,7 @@ final class ResourceTable {
   Resource getResource(String name) {
     Resource resource = resources.get(name);
     if (resource == null) {
-      resource = loadResource(name);
+      resource = loadResource(name, reader);
       cache.addEntry(resource, resource.getByteCount());
       resources.put(name, resource);
       if (resources.size() * SLOTS_PER_RESOURCE > slots.length) {
@@ -202,7 +208,7 @@ final class ResourceTable {
    */
   Resource peekResource(String name) {
     Resource resource = resources.get(name);
-    return resource == null ? loadResource(name) : resource;
+    return resource == null ? loadResource(name, readAhead) : resource;
   }
 
   /** Runs an admitted part on the committed state. */
@@ -297,6 +303,7 @@ final class ResourceTable {
   void onCheckpointStored(long sequence) {
     cache.onCheckpointStored(sequence);
     listing.onCheckpointStored(sequence);
+    readAhead.clearRows();
     historyRows.onCheckpointStored(sequence);
   }
 
@@ -394,10 +401,10 @@ final class ResourceTable {
     return (hash + probe) & (slots.length - 1);
   }
 
-  private Resource loadResource(String name) {
+  private Resource loadResource(String name, StateReader source) {
     int terminalIndex = authorizer.checkResource(name);
     byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
-    byte[] value = reader.get(Resource.createRowKey(nameBytes));
+    byte[] value = source.get(Resource.createRowKey(nameBytes));
     ResourceRow row =
         value == null
             ? ResourceRow.getDefaultInstance()

@@ -69,8 +69,8 @@ final class ResourceUndo {
    * Returns the state at the timestamp. Requires that every version was added, and that each queued
    * commit is above the timestamp.
    */
-  ResourceAnswer readState(Resource resource, ResourceQuery query, CommitBacklog backlog) {
-    for (ResolvedEffect effect : VisibleState.listQueuedEffects(resource, backlog)) {
+  ResourceAnswer readState(Resource resource, ResourceQuery query, GroupState state) {
+    for (ResolvedEffect effect : VisibleState.listQueuedEffects(resource, state.backlog)) {
       windows.addEffect(effect.operation, effect.first, effect.second);
       addLeaseEffect(effect.operation, effect.first, effect.releasedLeaseEnd, effect.getText());
     }
@@ -79,6 +79,7 @@ final class ResourceUndo {
     if (resource.calendar != null) {
       resource.calendar.visitLeases(
           query.getFrom(),
+          state.resources.readAhead,
           (start, end, holder) -> {
             if (start < query.getTo() && !earlierLeases.containsKey(start)) {
               leases.add(VisibleState.createLease(start, end, holder));

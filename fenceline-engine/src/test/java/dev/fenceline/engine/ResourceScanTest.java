@@ -153,6 +153,23 @@ class ResourceScanTest {
   }
 
   @Test
+  void readsNoBufferedRowThatAStoredCheckpointHasReplaced() throws RefusalException {
+    cluster =
+        new TestCluster(
+            Map.of(Setting.ENGINE_CACHE_BYTES, 0L, Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L), 1);
+    for (long version = 1; version < 5; version++) {
+      cluster.commitEffects(acquireLease(BERTH, version, version + 1));
+      for (int count = 0; count < 4; count++) {
+        getGroup(0).executeBlock(List.of());
+      }
+
+      ResourceAnswer state = readPages(0, createQuery(0, "T01/")).getFirst().getState();
+      assertThat(state.getVersion()).isEqualTo(version);
+      assertThat(state.getLeasesCount()).isEqualTo(version);
+    }
+  }
+
+  @Test
   void waitsForReservedNewResource() throws RefusalException {
     Attempt attempt = cluster.createAttempt(acquireLease(REMOTE_BERTH, 0, 10));
     Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));

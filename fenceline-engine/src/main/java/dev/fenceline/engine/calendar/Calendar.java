@@ -90,9 +90,9 @@ public final class Calendar extends PageDirectory {
   /**
    * Visits the leases that end after {@code time}, and changes neither the cursor nor the cache.
    */
-  public void visitLeases(long time, LeaseVisitor visitor) {
+  public void visitLeases(long time, StateReader source, LeaseVisitor visitor) {
     for (long after = time; after != Long.MAX_VALUE; ) {
-      PageContent page = peekPage(after + 1);
+      PageContent page = peekPage(after + 1, source);
       byte[] content = page.content();
       int leaseCount = LeaseArrays.getLeaseCount(content);
       for (int index = LeaseArrays.findLease(content, after); index < leaseCount; index++) {
@@ -225,7 +225,7 @@ public final class Calendar extends PageDirectory {
       contents[index] = pages[index].restoreContent(cache, reader);
     }
     if (!isCovering(index, end)) {
-      PageContent page = readStoredPage(end);
+      PageContent page = readStoredPage(end, reader);
       addPage(index, page.highestEnd(), page.content());
     }
     cache.addPageLoads(Math.ceilDiv(contents[index].length, LeaseArrays.FULL_PAGE_BYTES));
@@ -240,7 +240,7 @@ public final class Calendar extends PageDirectory {
   }
 
   /** Returns the page that covers {@code end}, and caches nothing. */
-  private PageContent peekPage(long end) {
+  private PageContent peekPage(long end, StateReader source) {
     int index = searchPages(end);
     if (index < pageCount) {
       byte[] content =
@@ -251,13 +251,13 @@ public final class Calendar extends PageDirectory {
         return new PageContent(highestEnds[index], content);
       }
     }
-    return readStoredPage(end);
+    return readStoredPage(end, source);
   }
 
-  private PageContent readStoredPage(long end) {
+  private PageContent readStoredPage(long end, StateReader source) {
     byte[] lastKey = createPageKey(Long.MAX_VALUE);
     List<PageContent> found = new ArrayList<>(1);
-    reader.scan(
+    source.scan(
         createPageKey(end),
         Arrays.copyOf(lastKey, lastKey.length + 1),
         (key, row) -> {

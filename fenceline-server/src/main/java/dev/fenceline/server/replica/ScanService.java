@@ -62,6 +62,12 @@ final class ScanService {
 
   void onScan(Connection connection, ScanRequest request) {
     Scan earlier = scans.get(new ReadKey(connection, request.getRequestId()));
+    if (!request.hasQuery()) {
+      if (earlier != null) {
+        earlier.isCancelled = true;
+      }
+      return;
+    }
     // A client repeats a scan until it has an answer.
     if (earlier != null) {
       earlier.isDigestOnly &= request.getDigestOnly();
@@ -106,6 +112,7 @@ final class ScanService {
     private final boolean isBarrierOnly;
     private final int byteCount;
     private boolean isDigestOnly;
+    private boolean isCancelled;
 
     Scan(Connection connection, ScanRequest request) {
       super(connection, waitingBytes);
@@ -130,7 +137,7 @@ final class ScanService {
     @Override
     public boolean runStep() {
       try {
-        if (connection.isConnected()) {
+        if (!isCancelled && connection.isConnected()) {
           ScanAnswer page = chain.getEngine().runScanStep(progress);
           if (page == null) {
             return false;

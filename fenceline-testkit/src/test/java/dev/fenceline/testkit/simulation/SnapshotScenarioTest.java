@@ -23,6 +23,9 @@ import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.EpochNotice;
+import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ScanRequest;
+import dev.fenceline.protocol.wire.ScanSelection;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
@@ -190,6 +193,38 @@ final class SnapshotScenarioTest {
         .noneMatch(request -> request.receiver().equals(cluster.getLeader(0).getPrincipal()));
     stopHolding.run();
     pages.forEach(page -> assertThat(scenario.awaitResult(page).items()).isEmpty());
+  }
+
+  @Test
+  void answersNoCancelledPage() {
+    startCluster(ClusterPlan.createDefault(2));
+    Runnable stopDropping = commitWithoutSettlement();
+    var selection = ResourceSelection.ofPrefix(ClusterPlan.getZone(1) + "/");
+    // Its barrier does not cover the reservation, and its timestamp does.
+    SnapshotCursor cursor = openSnapshot(ResourceSelection.ofPrefix(getAccount(1))).getCursor();
+    ScanRequest.Builder request = ScanRequest.newBuilder().setRequestId(7);
+    Frame cancellation = Frame.newBuilder().setScan(request).build();
+    request
+        .getQueryBuilder()
+        .setSelection(ScanSelection.newBuilder().setPrefix(ClusterPlan.getZone(1) + "/"))
+        .setTimestamp(cursor.timestamp())
+        .setSequence(cursor.getPosition(1).getSequence())
+        .setTo(1)
+        .setResourceLimit(1);
+    List<Scenario.HeldFrame> replies = new ArrayList<>();
+    scenario.holdFrames(replies, (_, _, frame) -> frame.getReadReply().getRequestId() == 7);
+    List<ReplicaNode> replicas = cluster.listReplicas(1);
+
+    scenario.sendFrame(
+        cluster.getCoordinator(1), replicas, Frame.newBuilder().setScan(request).build());
+    scenario.sendFrame(cluster.getCoordinator(1), replicas.subList(0, 4), cancellation);
+    stopDropping.run();
+    scenario.awaitResult(startSnapshot(selection));
+    scenario.awaitSettlement();
+
+    assertThat(replies)
+        .extracting(reply -> reply.sender().index())
+        .containsExactlyInAnyOrder(4, 5, 6);
   }
 
   @Test

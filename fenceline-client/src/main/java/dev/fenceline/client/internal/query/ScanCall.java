@@ -100,6 +100,7 @@ final class ScanCall extends PendingCall<ScanAnswer> {
 
   private int recipientMask;
   private int fullAnswerMask;
+  private int answeredMask;
   private int refusedMask;
 
   /** A refusal that an honest replica has given. Other honest ones may still answer. */
@@ -148,6 +149,14 @@ final class ScanCall extends PendingCall<ScanAnswer> {
   @Override
   protected void onFinish() {
     getSession().requests.removeRequest(id);
+    if (query.getTimestamp() != 0) {
+      // Otherwise the slower replicas would spend their share on pages that nobody awaits.
+      Frame cancellation =
+          Frame.newBuilder().setScan(ScanRequest.newBuilder().setRequestId(id)).build();
+      getSession()
+          .router
+          .multicastFrame(recipientMask & ~answeredMask & ~refusedMask, cancellation);
+    }
     getSession().scanWindow.removePage(sender);
   }
 
@@ -190,11 +199,10 @@ final class ScanCall extends PendingCall<ScanAnswer> {
       answersByDigest.putIfAbsent(digest, reply.getAnswer());
     }
     digests[replicaIndex] = digest;
+    answeredMask |= 1 << replicaIndex;
     int matchingMask = 0;
-    int answeredMask = 0;
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       matchingMask |= digest.equals(digests[index]) ? 1 << index : 0;
-      answeredMask |= digests[index] != null ? 1 << index : 0;
     }
     ByteString answer = answersByDigest.get(digest);
     if (answer != null && Integer.bitCount(matchingMask) >= requiredCount) {
