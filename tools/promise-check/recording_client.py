@@ -14,6 +14,8 @@ from reference_model import Json
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 LAUNCHER = str(REPOSITORY_ROOT / "bin/fenceline")
 SHORT_RUN_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:-UsePerfData -XX:+UseSerialGC -Xmx640m"
+# Recorded for a commit that omits them, and not sent.
+COMMIT_DEFAULTS: Json = {"certificate_format": 2}
 QUERY_ROUTES = {"lookup": "", "explain": "/explanation", "commands": "/commands"}
 CLOCK_ORIGIN_NS = time.time_ns() - time.monotonic_ns()
 
@@ -89,7 +91,8 @@ class Gateway:
 
     def call_decision(self, kind: str, decision: Json, **fields: object) -> Json:
         """`ranking` is recorded and not sent: the branches that `branch_ids` stands for."""
-        recorded = {"kind": kind, "decision": decision} | fields
+        defaults = COMMIT_DEFAULTS if kind == "commit" else {}
+        recorded = {"kind": kind, "decision": decision} | defaults | fields
         if kind in QUERY_ROUTES:
             path = f"/v1/decisions{QUERY_ROUTES[kind]}?{urlencode(decision | fields)}"
             return self.send_request(path, None, recorded)
@@ -136,7 +139,7 @@ class CommandLineClient:
         if decision["date"] % 86400 == 0:
             date = time.strftime("%Y-%m-%d", time.gmtime(decision["date"]))
         arguments = ["decision", "commit", "--home", decision["home"], "--name", decision["name"]]
-        fields = {"kind": "commit", "decision": decision, "branches": branches}
+        fields = {"kind": "commit", "decision": decision, "branches": branches} | COMMIT_DEFAULTS
         arguments += ["--date", date, "--timeout-ms", "5000", "-"]
         return self.run_call(fields, arguments, json.dumps({"branches": branches}))
 

@@ -1,5 +1,7 @@
 package dev.fenceline.client;
 
+import dev.fenceline.protocol.ProtocolVersion;
+
 /** The certificate that a commit waits for. See docs/certificates.md. */
 public enum CertificateFormat {
   /** Format 1: the home group's verdict. An attempt in several groups takes two rounds. */
@@ -11,11 +13,26 @@ public enum CertificateFormat {
    */
   VOTES;
 
+  /**
+   * Returns the format of a commit that names none. Before protocol version 4, a restore can lose a
+   * commit that only votes prove, so {@link #VERDICT} is the default until the cluster's switch.
+   *
+   * @param protocolVersion the value of {@link FencelineClient#getProtocolVersion}
+   */
+  public static CertificateFormat getDefault(int protocolVersion) {
+    return ProtocolVersion.fromNumber(protocolVersion).defaultsToParallelVotes() ? VOTES : VERDICT;
+  }
+
   /** Returns the format with the {@code format_version} 1 or 2. */
   public static CertificateFormat fromVersion(long version) {
     if (version != 1 && version != 2) {
       throw new IllegalArgumentException("certificate format=" + version + "; expected 1 or 2");
     }
     return version == 1 ? VERDICT : VOTES;
+  }
+
+  /** Returns the {@code format_version}. */
+  public int getVersion() {
+    return this == VERDICT ? 1 : 2;
   }
 }

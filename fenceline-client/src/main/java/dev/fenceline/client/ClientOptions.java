@@ -3,6 +3,7 @@ package dev.fenceline.client;
 import dev.fenceline.protocol.wire.Evidence;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of one client. Start from {@link #DEFAULTS}.
@@ -14,9 +15,9 @@ import java.util.function.Consumer;
  *     replicas their provisional memory and about doubles the commit latency; use it if the planner
  *     does not think between launch and choice (journal/speculation-on-off.md)
  * @param evidenceListener receives, on the client's thread, the proof that a group has forked
- * @param certificateFormat the default format of a commit's certificate. {@code VOTES} saves a
- *     round in several groups; use it once every verifier reads format 2
- *     (journal/parallel-votes.md)
+ * @param certificateFormat the format of a commit that names none, or null for {@link
+ *     CertificateFormat#getDefault}. {@code VERDICT} costs a second round in several groups; use it
+ *     if a verifier reads only format 1 (journal/default-certificate-format.md)
  */
 public record ClientOptions(
     Duration timeout,
@@ -25,7 +26,7 @@ public record ClientOptions(
     boolean isSpeculationEnabled,
     FallbackPolicy fallbackPolicy,
     Consumer<Evidence> evidenceListener,
-    CertificateFormat certificateFormat) {
+    @Nullable CertificateFormat certificateFormat) {
 
   public static final ClientOptions DEFAULTS =
       new ClientOptions(
@@ -35,7 +36,7 @@ public record ClientOptions(
           true,
           FallbackPolicy.ADAPTIVE,
           evidence -> {},
-          CertificateFormat.VERDICT);
+          /* certificateFormat= */ null);
 
   /** Which branches an attempt names below the first that speculation found feasible. */
   public enum FallbackPolicy {

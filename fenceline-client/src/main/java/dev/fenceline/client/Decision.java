@@ -45,7 +45,9 @@ public interface Decision extends AutoCloseable {
 
   CompletableFuture<Outcome> commit(List<BranchId> ranking, Duration timeout);
 
-  /** With {@link CertificateFormat#VOTES}, a winner in several groups takes one round, not two. */
+  /**
+   * With {@link CertificateFormat#VERDICT}, a winner in several groups takes two rounds, not one.
+   */
   CompletableFuture<Outcome> commit(
       List<BranchId> ranking, Duration timeout, CertificateFormat format);
 

@@ -56,6 +56,10 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  public boolean defaultsToParallelVotes() {
+    return isAtLeast(V4);
+  }
+
   public boolean hasReplanningEffects() {
     return isAtLeast(V4);
   }

@@ -44,14 +44,16 @@ abstract class ClientCommand implements Callable<Integer> {
     return true;
   }
 
+  ClientOptions createClientOptions() {
+    return ClientOptions.DEFAULTS.withTimeout(Duration.ofMillis(timeoutMs));
+  }
+
   @Override
   public final Integer call() throws IOException {
     ClusterDirectory directory = directoryOption.open();
     try (FencelineClient client =
         FencelineClient.open(
-            directory.getRoot(),
-            selectPrincipal(directory),
-            ClientOptions.DEFAULTS.withTimeout(Duration.ofMillis(timeoutMs)))) {
+            directory.getRoot(), selectPrincipal(directory), createClientOptions())) {
       return runCommand(client);
     } catch (ConfigException exception) {
       throw exception;

@@ -2,6 +2,8 @@ package dev.fenceline.cli.decision;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Explanation;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -71,6 +74,21 @@ public final class DecisionCommand {
         description =
             "JSON of the form {\"branches\": [{\"effects\": [...]}]}, or - for standard input.")
     String file;
+
+    @Option(
+        names = "--certificate-format",
+        paramLabel = "N",
+        description =
+            "The highest certificate format to accept: 1 or 2. Default: 2, or 1 under protocol version 3.")
+    @Nullable Integer certificateFormat;
+
+    @Override
+    ClientOptions createClientOptions() {
+      ClientOptions options = super.createClientOptions();
+      return certificateFormat == null
+          ? options
+          : options.withCertificateFormat(CertificateFormat.fromVersion(certificateFormat));
+    }
 
     @Override
     boolean isOperatorCommand() {

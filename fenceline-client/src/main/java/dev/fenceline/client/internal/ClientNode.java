@@ -126,7 +126,7 @@ public final class ClientNode implements ClientEndpoint {
 
   @Override
   public CompletableFuture<Outcome> commit(DecisionId id, List<Branch> branches, Duration timeout) {
-    return commit(id, branches, timeout, options.certificateFormat(), DecisionListener.NONE);
+    return commit(id, branches, timeout, coordinator.getDefaultFormat(), DecisionListener.NONE);
   }
 
   @Override

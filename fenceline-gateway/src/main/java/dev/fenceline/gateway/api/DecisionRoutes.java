@@ -185,7 +185,8 @@ public final class DecisionRoutes {
             "certificate_format",
             LAUNCH_ID_FIELD);
     Duration timeout = RequestJson.parseTimeout(body);
-    CertificateFormat format = RequestJson.parseCertificateFormat(body);
+    CertificateFormat format =
+        RequestJson.parseCertificateFormat(body, client.getProtocolVersion());
     if (body.hasField("branches") == body.hasField("branch_ids")) {
       throw new IllegalArgumentException(
           "expected exactly one of the fields branch_ids and branches");

@@ -82,8 +82,10 @@ public final class RequestJson {
             fields, "timeout_ms", ClientOptions.DEFAULTS.timeout().toMillis(), 1, MAX_TIMEOUT_MS));
   }
 
-  public static CertificateFormat parseCertificateFormat(JsonFields fields) {
-    return CertificateFormat.fromVersion(parseBoundedLong(fields, "certificate_format", 1, 1, 2));
+  public static CertificateFormat parseCertificateFormat(JsonFields fields, int protocolVersion) {
+    CertificateFormat defaultFormat = CertificateFormat.getDefault(protocolVersion);
+    return CertificateFormat.fromVersion(
+        parseBoundedLong(fields, "certificate_format", defaultFormat.getVersion(), 1, 2));
   }
 
   /** Parses {@code from} and {@code to}. An absent bound is unlimited. */

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
@@ -44,6 +45,8 @@ public final class ClientNode extends Node {
     options =
         ClientOptions.DEFAULTS
             .withTimeout(CALL_TIMEOUT)
+            // A workload or a scenario names format 2 in each call that is to use it.
+            .withCertificateFormat(CertificateFormat.VERDICT)
             .withEvidenceListener(evidence -> cluster.recordAlarm(principal, evidence));
     if (isFaulty()) {
       cluster.getMonitor().getClients().recordFaultyCoordinator(principal.index());

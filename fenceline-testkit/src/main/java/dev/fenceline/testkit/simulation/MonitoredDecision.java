@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A launched decision whose calls and results the monitor checks. */
 public final class MonitoredDecision {
@@ -51,10 +52,15 @@ public final class MonitoredDecision {
 
   /** Commits the first feasible branch in launch order. */
   public CompletableFuture<Outcome> commit(Duration timeout) {
-    return commit(timeout, CertificateFormat.VERDICT);
+    return monitorCommit(ranking -> decision.commit(ranking, timeout));
   }
 
   public CompletableFuture<Outcome> commit(Duration timeout, CertificateFormat format) {
+    return monitorCommit(ranking -> decision.commit(ranking, timeout, format));
+  }
+
+  private CompletableFuture<Outcome> monitorCommit(
+      Function<List<BranchId>, CompletableFuture<Outcome>> startCommit) {
     coordinator
         .cluster
         .getTrace()
@@ -70,7 +76,7 @@ public final class MonitoredDecision {
                 monitor.recordStart()));
     List<BranchId> ranking = decision.getBranchIds();
     return coordinator.checkResult(
-        decision.commit(ranking, timeout, format).whenComplete((_, _) -> recordEnd.run()),
+        startCommit.apply(ranking).whenComplete((_, _) -> recordEnd.run()),
         outcome -> {
           coordinator.checkOutcome(outcome);
           monitor.checkRanking(ranking, outcome);

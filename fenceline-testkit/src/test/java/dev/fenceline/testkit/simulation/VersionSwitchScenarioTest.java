@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -115,6 +116,20 @@ class VersionSwitchScenarioTest {
     replicas.forEach(Node::start);
 
     assertStateFormat(6);
+  }
+
+  @Test
+  void makesCertificateFormat2TheDefaultOfARunningClient() {
+    cluster.getCoordinator(0).changeOptions(_ -> ClientOptions.DEFAULTS);
+    assertThat(commitAcrossGroups("before").certificate().getFormatVersion()).isEqualTo(1);
+    switchVersion();
+    assertStateFormat(6);
+    assertThat(commitAcrossGroups("after").certificate().getFormatVersion()).isEqualTo(2);
+  }
+
+  private Outcome.Committed commitAcrossGroups(String name) {
+    return scenario.awaitCommit(
+        scenario.startCommit(0, name, ParallelScenarioTest.createCommands(0, 1)));
   }
 
   private void switchVersion() {

@@ -13,6 +13,7 @@ import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.Permits;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.runtime.Environment;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -42,6 +44,7 @@ public final class Coordinator {
   public record Progress(Set<Integer> groups, boolean isSpeculating, List<String> commitWaits) {}
 
   private final ClientOptions options;
+  private final Membership membership;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
   private final BranchEncoder encoder;
@@ -62,6 +65,7 @@ public final class Coordinator {
       Function<DecisionId, CompletableFuture<OutcomeAnswer>> outcomeReader) {
     this.releaseCheck = new ReleaseCheck(resourceReader);
     this.options = options;
+    this.membership = environment.membership();
     this.dispatcher = dispatcher;
     this.sessions = sessions;
     this.encoder = encoder;
@@ -159,8 +163,10 @@ public final class Coordinator {
     launchers.closeDecisions();
   }
 
-  CertificateFormat getDefaultFormat() {
-    return options.certificateFormat();
+  public CertificateFormat getDefaultFormat() {
+    return Objects.requireNonNullElse(
+        options.certificateFormat(),
+        CertificateFormat.getDefault(membership.getConfig().getProtocolVersion().getNumber()));
   }
 
   Duration getDefaultTimeout() {

@@ -78,7 +78,7 @@ final class CommitTest extends ScriptedTestBase {
 
   @Test
   void collectsTheFailuresOfAllAttemptsInARejection() {
-    startCluster(ClientOptions.DEFAULTS.withFallbackPolicy(ClientOptions.FallbackPolicy.BEST_ONLY));
+    startCluster(FORMAT_1_OPTIONS.withFallbackPolicy(ClientOptions.FallbackPolicy.BEST_ONLY));
     var outcome = startCommit(createBranch("a", 0), createBranch("b", 0));
     home.answerBatch(
         attempt ->

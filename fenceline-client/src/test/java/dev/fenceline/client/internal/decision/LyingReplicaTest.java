@@ -8,7 +8,6 @@ import static dev.fenceline.client.internal.decision.ScriptedCluster.createVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
@@ -142,7 +141,7 @@ final class LyingReplicaTest extends ScriptedTestBase {
   @Test
   void reportsAForkAndStopsTrustingTheGroup() {
     List<Evidence> evidence = new ArrayList<>();
-    startCluster(ClientOptions.DEFAULTS.withEvidenceListener(evidence::add));
+    startCluster(FORMAT_1_OPTIONS.withEvidenceListener(evidence::add));
     var first = startCommit(createBranch("a", 0));
     home.answerBatch(attempt -> createCommitted(attempt, 0));
     var second = startCommit(createBranch("b", 0));

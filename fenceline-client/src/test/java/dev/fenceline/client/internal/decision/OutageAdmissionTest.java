@@ -5,7 +5,6 @@ import static dev.fenceline.client.internal.decision.ScriptedGroup.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import java.util.ArrayList;
@@ -59,7 +58,7 @@ final class OutageAdmissionTest extends ScriptedTestBase {
 
   @Test
   void leavesPermitsForOtherGroupsBesideTheReadsOfASilentOne() {
-    startCluster(ClientOptions.DEFAULTS.withMaxRequestCount(100));
+    startCluster(FORMAT_1_OPTIONS.withMaxRequestCount(100));
     assertThatThrownBy(
             () -> {
               for (int count = 0; count <= 100; count++) {

@@ -3,7 +3,6 @@ package dev.fenceline.client.internal.decision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -206,7 +205,7 @@ final class ReadTest extends ScriptedTestBase {
 
   @Test
   void retransmitsEveryReadToASilentReplica() {
-    startCluster(ClientOptions.DEFAULTS.withTimeout(Duration.ofMinutes(3)));
+    startCluster(FORMAT_1_OPTIONS.withTimeout(Duration.ofMinutes(3)));
     List<Frame> requests = startReads(64);
 
     cluster.scheduler.advance(120_000);

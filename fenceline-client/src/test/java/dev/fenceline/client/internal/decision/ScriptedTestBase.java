@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
@@ -16,6 +17,10 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Gives each test a client, its home group and two other groups. */
 abstract class ScriptedTestBase {
+  /** The scripts answer in the order of format 1, with the home last. */
+  static final ClientOptions FORMAT_1_OPTIONS =
+      ClientOptions.DEFAULTS.withCertificateFormat(CertificateFormat.VERDICT);
+
   ScriptedCluster cluster;
   ClientEndpoint client;
   ScriptedGroup home;
@@ -23,7 +28,7 @@ abstract class ScriptedTestBase {
 
   @BeforeEach
   void startCluster() {
-    startCluster(ClientOptions.DEFAULTS);
+    startCluster(FORMAT_1_OPTIONS);
   }
 
   void startCluster(ClientOptions options) {

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
-import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
@@ -206,7 +205,7 @@ final class SpeculationTest extends ScriptedTestBase {
 
   @Test
   void sendsBranchesOnlyAfterTheChoiceWithoutSpeculation() {
-    startCluster(ClientOptions.DEFAULTS.withSpeculationEnabled(false));
+    startCluster(FORMAT_1_OPTIONS.withSpeculationEnabled(false));
     Decision decision = client.launch(ID, List.of(createBranch("a", 0)));
     assertThat(countLaunches()).isZero();
     assertThat(decision.commit()).isNotDone();
@@ -215,7 +214,7 @@ final class SpeculationTest extends ScriptedTestBase {
 
   @Test
   void refusesInvalidInputAndExcessWorkAtOnce() {
-    startCluster(ClientOptions.DEFAULTS.withMaxDecisionCount(1));
+    startCluster(FORMAT_1_OPTIONS.withMaxDecisionCount(1));
     List<Branch> valid = List.of(createBranch("a", 0));
     assertThatThrownBy(() -> client.launch(ID, List.of())).hasMessageContaining("branch count=0");
     assertThatThrownBy(() -> client.launch(new DecisionId("T01/g0", 5, "x"), valid))
