@@ -8,8 +8,16 @@
  * The properties are those of a verifier with the current membership log: the receipts that it
  * accepts are on one chain, and it accepts none without an honest signer.
  *
- * Broken variants: RETIRED_KEY_COUNTS, IGNORE_PIN, NO_EXPIRY, REPLACE_BEFORE_PIN, and
- * UNCONFIRMED_CERTIFICATE, in which a commit vote needs only the voter's own sync.
+ * Commit votes wait for direct confirmations or, with SEALED_VOTES, are sealed. The adversary keeps
+ * sealed votes, and opens them whenever it has the tokens of 5 replicas. A stolen signing key yields
+ * no token for a vote that is already sealed.
+ *
+ * Broken variants: RETIRED_KEY_COUNTS, IGNORE_PIN, NO_EXPIRY, REPLACE_BEFORE_PIN;
+ * UNCONFIRMED_CERTIFICATE, in which a commit vote needs only the voter's own sync; and NO_ERASURE,
+ * in which the token keys are stolen with the signing key, or derived from it.
+ *
+ * LATE_TOKENS must pass: one honest replica stays in epoch 0, and releases its tokens and its
+ * sealed vote after keys are stolen, but accepts no message that a stolen key authenticates.
  *
  * LAGGING_REPLICA keeps every rule and drops the assumption: one honest replica hears nothing until
  * keys are stolen, and then votes in epoch 0. Its counterexample is a known issue of the protocol.
@@ -22,7 +30,7 @@
 #define FAULTY_COUNT 2
 #define QUORUM 5
 #define EXPIRY_KEY_COUNT 3
-#ifdef LAGGING_REPLICA
+#if defined(LAGGING_REPLICA) || defined(LATE_TOKENS)
 #define LAGGING_COUNT 1
 #else
 #define LAGGING_COUNT 0
@@ -43,6 +51,7 @@ byte lock_count[SET_COUNT + 2];
 
 /* pin[k] is the last block under key set k, for k < pinned_count. */
 byte pin[SET_COUNT];
+bool has_late_vote;
 byte pinned_count, stolen_count, epoch;
 byte block, other, ancestor, rank, count, moved_count;
 
@@ -54,7 +63,7 @@ byte block, other, ancestor, rank, count, moved_count;
 #endif
 
 #define is_certified(b) ((b) == 0 || prepare_count[b] + count_forged(get_epoch(b)) >= QUORUM)
-#define is_signed(b) (commit_count[b] + count_forged(get_epoch(b)) >= QUORUM)
+#define is_signed(b) (count_opened(b) + count_forged(get_epoch(b)) >= QUORUM)
 
 #ifdef NO_EXPIRY
 #define is_expired(e) false
@@ -68,11 +77,27 @@ byte block, other, ancestor, rank, count, moved_count;
 #define is_before_pin(e, s) (get_set(e) >= pinned_count || (s) < sequence[pin[get_set(e)]])
 #endif
 
-/* In a key set's last epoch the pin suffices, so votes there wait for no confirmations. */
-#ifdef UNCONFIRMED_CERTIFICATE
-#define is_confirmed(synced_count) true
+#ifdef NO_ERASURE
+#define FORGED_TOKEN_COUNT count_forged(0)
 #else
-#define is_confirmed(synced_count) (epoch > 0 || (synced_count) + FAULTY_COUNT >= QUORUM)
+#define FORGED_TOKEN_COUNT FAULTY_COUNT
+#endif
+
+/* In a key set's last epoch the pin suffices, so votes there need no confirmations or tokens. */
+#ifdef SEALED_VOTES
+#define is_opened(b) (get_epoch(b) > 0 || commit_count[b] + FORGED_TOKEN_COUNT >= QUORUM)
+#else
+#define is_opened(b) true
+#endif
+#if defined(SEALED_VOTES) || defined(UNCONFIRMED_CERTIFICATE)
+#define is_cast(synced_count) true
+#else
+#define is_cast(synced_count) (epoch > 0 || (synced_count) + FAULTY_COUNT >= QUORUM)
+#endif
+#ifdef LAGGING_REPLICA
+#define count_opened(b) (is_opened(b) -> commit_count[b] : ((b) == 1 && has_late_vote))
+#else
+#define count_opened(b) (is_opened(b) -> commit_count[b] : 0)
 #endif
 
 #define is_pinned(b) (get_block_set(b) < pinned_count && pin[get_block_set(b)] == (b))
@@ -110,7 +135,7 @@ inline cast_commit_votes(b) {
     :: else
     fi
   }
-  commit_count[b] = (is_confirmed(count) -> count : 0);
+  commit_count[b] = (is_cast(count) -> count : 0);
   if
   :: is_signed(b) && pinned_count < get_set(epoch) ->
     for (rank : pinned_count .. get_set(epoch) - 1) {
@@ -121,11 +146,12 @@ inline cast_commit_votes(b) {
   fi
 }
 
-/* The lagging replica and the adversary's keys supply block 1's certificate and confirmations. */
+/* The lagging replica votes for block 1; in LAGGING_REPLICA, on 4 forged keys' confirmations. */
 inline cast_late_commit_vote() {
   if
-  :: LAGGING_COUNT + count_forged(0) >= QUORUM && commit_count[1] == 0 ->
-    commit_count[1] = LAGGING_COUNT
+  :: LAGGING_COUNT + count_forged(0) >= QUORUM && !has_late_vote ->
+    has_late_vote = true;
+    commit_count[1] = commit_count[1] + LAGGING_COUNT
   :: else
   fi
 }
@@ -171,7 +197,7 @@ active proctype group() {
 #ifndef REPLACE_BEFORE_PIN
       stolen_count = pinned_count;
 #endif
-#ifdef LAGGING_REPLICA
+#if LAGGING_COUNT > 0
       cast_late_commit_vote();
 #endif
       check_verifier();

@@ -1,13 +1,24 @@
 package dev.fenceline.consensus;
 
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.crypto.Curve;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Receipt;
+import java.nio.ByteBuffer;
 
 /**
  * Agreement in one group, as a deterministic state machine on the node's scheduler thread. It sends
  * through the environment's network.
  */
 public interface Consensus {
+  int KEY_MEMORY_BYTES = Quorums.GROUP_SIZE * Curve.KEY_BYTES;
+
+  /**
+   * Before {@link #start}, moves the keys of sealed votes from the heap to the first {@link
+   * #KEY_MEMORY_BYTES} of {@code memory}. The caller may zero it only once no event can follow.
+   */
+  void setKeyMemory(ByteBuffer memory);
+
   /**
    * Replays the log, executes the blocks after {@code base} and starts recovery.
    *

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.EpochProof;
 import dev.fenceline.protocol.wire.Receipt;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,11 @@ public final class ConsensusNode implements Consensus {
     inbox = new CertificateInbox(context, () -> epoch);
     fetcher = new BlockFetcher(context, inbox);
     server = new BlockServer(context);
+  }
+
+  @Override
+  public void setKeyMemory(ByteBuffer memory) {
+    context.tokenKeys.setMemory(memory);
   }
 
   @Override
@@ -108,6 +114,7 @@ public final class ConsensusNode implements Consensus {
 
   @Override
   public void onPeerDisconnected(int peerIndex) {
+    epoch.keyExchange.onPeerDisconnected(peerIndex);
     context.scheduleStep();
   }
 
@@ -337,6 +344,7 @@ public final class ConsensusNode implements Consensus {
   /** Handles the parts of a message that count only in the current epoch. */
   private void dispatchEpochParts(Peer sender, ConsensusMessage message)
       throws InvalidMessageException {
+    epoch.keyExchange.addPeerKey(sender.index, message.getTokenKey());
     if (message.getConfirmsEpoch()) {
       epoch.confirmation.addConfirmation(sender.index);
     }
@@ -432,6 +440,7 @@ public final class ConsensusNode implements Consensus {
 
   private void runTick() {
     if (!isRunning()) {
+      context.tokenKeys.eraseKeys();
       return;
     }
     context.scheduler.schedule(context.timeouts.getTickNanos(), this::runTick);
@@ -498,6 +507,8 @@ public final class ConsensusNode implements Consensus {
     context.timeouts.recordEpochEnd(context.getLeaderIndex(), context.uncommittedEpochCount);
     LeaderMonitor previousMonitor = epoch.monitor;
     int previousLeaderIndex = context.getLeaderIndex();
+    // No token of the ended epoch may become available after a report in a later one.
+    context.tokenKeys.eraseKeys();
     context.state.raiseEpoch(proof);
     context.chain.pruneForksBefore(proof.getEpoch() - FORK_LIFETIME_EPOCHS);
     inbox.clearDeferred();

@@ -13,6 +13,9 @@ public interface ConsensusObserver {
   /** Reports a leader change and its cause, before the state changes. */
   default void onEnteringEpoch(long epoch, String cause) {}
 
+  /** Reports a direct confirmation by a replica that seals its commit votes. */
+  default void onConfirmationFallback(FallbackCause cause) {}
+
   /** Reports a verified proof that contradicts the block committed at its sequence. */
   void onConflictingProof(CommitProof proof);
 }

@@ -20,6 +20,7 @@ final class EpochState {
   private static final long MIN_EPOCH_NANOS = 5_000_000_000L;
 
   final EpochConfirmation confirmation;
+  final TokenKeyExchange keyExchange;
   final VoteCollector collector;
   final Voter voter;
   final LeaderMonitor monitor;
@@ -38,7 +39,8 @@ final class EpochState {
     this.context = context;
     confirmation = new EpochConfirmation(context);
     collector = new VoteCollector(context);
-    voter = new Voter(context, collector, onPrepareVote);
+    keyExchange = new TokenKeyExchange(context);
+    voter = new Voter(context, collector, keyExchange, onPrepareVote);
     monitor = new LeaderMonitor(context, graceNanos);
     proposals = new ProposalQueue(context, voter, monitor);
     proposer = new Proposer(context, voter, collector);
@@ -82,6 +84,7 @@ final class EpochState {
 
   /** Reports, votes and proposes as far as the chain allows. */
   void runStep() {
+    keyExchange.refreshOwnKey();
     confirmation.sendConfirmation();
     sendReport();
     if (context.isLeader()) {
@@ -95,6 +98,8 @@ final class EpochState {
     if (context.isLeader()) {
       proposer.runRound();
     }
+    keyExchange.derivePairKeys();
+    voter.replaceStaleVotes();
   }
 
   /** Returns the next epoch's proof once 5 replicas suspect the leader. */
@@ -110,6 +115,7 @@ final class EpochState {
   void onTick() {
     ticksUntilReport = Math.max(0, ticksUntilReport - 1);
     confirmation.onTick();
+    keyExchange.onTick();
     suspicion.onTick();
     voter.onTick();
     if (context.isLeader()) {

@@ -2,7 +2,9 @@ package dev.fenceline.consensus;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.crypto.Keyring;
+import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 
 /** A keyring that accepts its own recent signatures without verifying them. Not thread-safe. */
@@ -13,7 +15,7 @@ final class MemoizingKeyring implements Keyring {
 
   private final Keyring delegate;
   private final ByteString ownPublicKey;
-  private final LinkedHashMap<ByteString, Statement> statementsBySignature = new LinkedHashMap<>();
+  private final LinkedHashMap<Statement, ByteString> signatures = new LinkedHashMap<>();
 
   MemoizingKeyring(Keyring delegate, ByteString ownPublicKey) {
     this.ownPublicKey = ownPublicKey;
@@ -28,9 +30,9 @@ final class MemoizingKeyring implements Keyring {
   @Override
   public ByteString sign(Domain domain, ByteString message) {
     ByteString signature = delegate.sign(domain, message);
-    statementsBySignature.put(signature, new Statement(domain, message));
-    if (statementsBySignature.size() > CAPACITY) {
-      statementsBySignature.pollFirstEntry();
+    signatures.put(new Statement(domain, message), signature);
+    if (signatures.size() > CAPACITY) {
+      signatures.pollFirstEntry();
     }
     return signature;
   }
@@ -49,7 +51,14 @@ final class MemoizingKeyring implements Keyring {
       ByteString signature) {
     return (signer.equals(getPrincipal())
             && publicKey.equals(ownPublicKey)
-            && new Statement(domain, message).equals(statementsBySignature.get(signature)))
+            && isMemoized(new Statement(domain, message), signature))
         || delegate.verifyWithKey(signer, publicKey, domain, message, signature);
+  }
+
+  /** Compares in constant time, because the signature of a sealed vote is secret. */
+  private boolean isMemoized(Statement statement, ByteString signature) {
+    ByteString own = signatures.get(statement);
+    return own != null
+        && MessageDigest.isEqual(ByteStrings.getArray(own), ByteStrings.getArray(signature));
   }
 }

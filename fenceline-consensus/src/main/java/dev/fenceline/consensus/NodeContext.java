@@ -26,6 +26,8 @@ final class NodeContext {
   final VoteAuthentication authentication;
   final ConsensusObserver observer;
   final Signatures signatures;
+  final TokenKeys tokenKeys;
+  final VoteCipher cipher = new VoteCipher();
   final VotingState state = new VotingState();
   final ConsensusLog log;
   final Chain chain;
@@ -56,6 +58,7 @@ final class NodeContext {
   @Nullable Rank restartRank;
 
   private final Runnable step;
+  private boolean sealsVotes;
   private boolean isStepScheduled;
 
   NodeContext(
@@ -74,6 +77,9 @@ final class NodeContext {
     observer = callbacks.observer();
     this.step = step;
     signatures = new Signatures(environment, state::getEpoch);
+    tokenKeys = new TokenKeys(environment);
+    selectVoteForm(config);
+    environment.membership().addListener(this::selectVoteForm);
     SyncLatency syncLatency = new SyncLatency(scheduler);
     log =
         new ConsensusLog(
@@ -89,6 +95,17 @@ final class NodeContext {
     timeouts = new Timeouts(config, peers, this::listHeardPeers, syncLatency);
     ranking = new LeaderRanking(this);
     candidacy = new Candidacy(this);
+  }
+
+  private void selectVoteForm(ClusterConfig latest) {
+    sealsVotes =
+        latest.getProtocolVersion().hasSealedVotes()
+            && latest.getSetting(Setting.DIRECT_CONFIRMATIONS) == 0;
+  }
+
+  /** Returns whether this replica seals its commit votes. As leader it opens others' regardless. */
+  boolean sealsVotes() {
+    return sealsVotes;
   }
 
   long getEpoch() {

@@ -195,6 +195,7 @@ final class StatusExchange {
           .setRecipientLastVote(link.lastVote)
           .addAllRestartBoundaries(context.state.restarts.listBoundaries());
     }
-    peer.send(context.createEnvelope().setStatus(status));
+    peer.send(
+        context.createEnvelope().setStatus(status).setTokenKey(context.tokenKeys.getPublicKey()));
   }
 }

@@ -252,6 +252,11 @@ final class Timeouts {
     return Math.min(limitNanos, getUndoubledTimeoutNanos() << doublingCount);
   }
 
+  /** Returns the age at which a block with a sealed vote is confirmed directly. */
+  long getSealedVoteTimeoutNanos() {
+    return getCommitTimeoutNanos(0, false) / 5;
+  }
+
   /** Returns the age above which an uncommitted block counts toward a slow leader's score. */
   long getSlowBlockNanos() {
     return scaleForLoad(scaleForWarmUp(slowMarginNanos) + 6 * getRoundNanos());

@@ -18,6 +18,7 @@ final class VoteCollector {
   private final NavigableMap<Long, ChainBlock> proposedBlocks = new TreeMap<>();
   private final NavigableMap<Long, VoteSet> prepareVotes = new TreeMap<>();
   private final NavigableMap<Long, VoteSet> commitVotes = new TreeMap<>();
+  private final NavigableMap<Long, SealedVoteSet> sealedVotes = new TreeMap<>();
 
   VoteCollector(NodeContext context) {
     this.context = context;
@@ -33,6 +34,11 @@ final class VoteCollector {
       addVotes(commitVotes, signerIndex, message.getCommitVotesList());
       for (BlockVote vote : message.getCommitVotesList()) {
         context.authentication.onCommitVote(signerIndex, vote);
+        if (vote.hasSealed() && isNearHead(vote)) {
+          sealedVotes
+              .computeIfAbsent(vote.getSequence(), _ -> new SealedVoteSet())
+              .addVote(signerIndex, vote.getSealed());
+        }
       }
     }
   }
@@ -48,6 +54,7 @@ final class VoteCollector {
     proposedBlocks.headMap(committedSequence, true).clear();
     prepareVotes.headMap(committedSequence, true).clear();
     commitVotes.headMap(committedSequence, true).clear();
+    sealedVotes.headMap(committedSequence, true).clear();
     for (ChainBlock block : context.chain.getExecutedPath().reversed()) {
       if (formCommitProof(block)) {
         break;
@@ -61,15 +68,20 @@ final class VoteCollector {
   }
 
   private void addVotes(Map<Long, VoteSet> sets, int signerIndex, List<BlockVote> votes) {
-    long maximumSequence =
-        context.chain.getHighest().getSequence() + ProposalQueue.MAX_UNCOMMITTED_BLOCKS;
     for (BlockVote vote : votes) {
-      if (vote.getSequence() > context.chain.getCommitted().getSequence()
-          && vote.getSequence() <= maximumSequence) {
-        sets.computeIfAbsent(vote.getSequence(), _ -> new VoteSet())
-            .addSignature(signerIndex, vote.getSignature(), signerIndex == context.ownIndex);
+      if (isNearHead(vote)) {
+        VoteSet set = sets.computeIfAbsent(vote.getSequence(), _ -> new VoteSet());
+        if (!vote.getSignature().isEmpty()) {
+          set.addSignature(signerIndex, vote.getSignature(), signerIndex == context.ownIndex);
+        }
       }
     }
+  }
+
+  private boolean isNearHead(BlockVote vote) {
+    return vote.getSequence() > context.chain.getCommitted().getSequence()
+        && vote.getSequence()
+            <= context.chain.getHighest().getSequence() + ProposalQueue.MAX_UNCOMMITTED_BLOCKS;
   }
 
   private boolean formPrepareCertificate(ChainBlock block) {
@@ -101,6 +113,10 @@ final class VoteCollector {
     VoteSet votes = commitVotes.get(block.getSequence());
     if (votes == null || block.rank.epoch() != context.getEpoch()) {
       return false;
+    }
+    SealedVoteSet sealed = sealedVotes.get(block.getSequence());
+    if (sealed != null) {
+      sealed.openVotes(context.cipher, block.receipt, votes);
     }
     List<ReplicaSignature> quorum =
         votes.findQuorum(context.signatures, Keyring.Domain.COMMIT, block.receipt);

@@ -14,9 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Casts the votes of one epoch. A commit vote is signed once its block and certificate are synced
- * here and on 5 replicas in all, and a prepare vote once it is synced or under the durable {@link
- * VoteCeiling}.
+ * Syncs and sends the votes of one epoch. A prepare vote is signed once it is synced or under the
+ * durable {@link VoteCeiling}. {@link CommitVoter} signs the commit votes.
  */
 final class Voter {
   private static final int RESEND_TICKS = 2;
@@ -29,6 +28,7 @@ final class Voter {
   private final Consumer<SignedPrepareVote> onPrepareVote;
   private final VoteCeiling ceiling;
   private final CertificateConfirmation confirmation;
+  private final CommitVoter commitVoter;
   private final long epoch;
 
   /** Accepted proposals that await a prepare vote, in order. */
@@ -38,15 +38,19 @@ final class Voter {
   private long syncRequestedSequence;
 
   private @Nullable BlockVote lastPrepareVote;
-  private @Nullable BlockVote lastCommitVote;
   private int ticksSinceSend;
 
-  Voter(NodeContext context, VoteCollector collector, Consumer<SignedPrepareVote> onPrepareVote) {
+  Voter(
+      NodeContext context,
+      VoteCollector collector,
+      TokenKeyExchange keyExchange,
+      Consumer<SignedPrepareVote> onPrepareVote) {
     this.context = context;
     this.collector = collector;
     this.onPrepareVote = onPrepareVote;
     ceiling = new VoteCeiling(context);
     confirmation = new CertificateConfirmation(context);
+    commitVoter = new CommitVoter(context, keyExchange, confirmation);
     epoch = context.getEpoch();
     if (hasVoted()) {
       // The vote may have been logged but not sent before a restart.
@@ -118,15 +122,23 @@ final class Voter {
     }
   }
 
+  /** Seals the uncommitted blocks' votes again if a key has changed. */
+  void replaceStaleVotes() {
+    if (commitVoter.hasStaleVotes()) {
+      castCommitVotes();
+    }
+  }
+
   /**
    * Executes the certified blocks. Reads and launches wait from a block's execution to its commit
-   * proof, so a small block that is the only uncommitted one is executed only once it is confirmed,
+   * proof, so with direct confirmations a lone small block is executed only once it is confirmed,
    * or at the next tick.
    */
   void advanceExecution() {
     ChainBlock highest = context.chain.getHighest();
     boolean isDeferred =
         context.isActive
+            && !context.sealsVotes()
             && highest.rank.epoch() == epoch
             && highest.getSequence() == getCommittedSequence() + 1
             && highest.getSequence() > confirmation.getConfirmedSequence()
@@ -148,9 +160,7 @@ final class Voter {
     if (lastPrepareVote != null && !isCertified(lastPrepareVote.getSequence())) {
       message.addPrepareVotes(lastPrepareVote);
     }
-    if (lastCommitVote != null && lastCommitVote.getSequence() > getCommittedSequence()) {
-      message.addCommitVotes(lastCommitVote);
-    }
+    commitVoter.repeatVotes(message);
     sendVotes(message);
   }
 
@@ -175,7 +185,11 @@ final class Voter {
     for (BlockId vote : prepareVotes) {
       if (!isCertified(vote.getSequence())) {
         ByteString statement = ConsensusEncoding.encodePrepareVote(context.group, vote);
-        lastPrepareVote = signVote(vote.getSequence(), Keyring.Domain.PREPARE, statement);
+        lastPrepareVote =
+            BlockVote.newBuilder()
+                .setSequence(vote.getSequence())
+                .setSignature(context.signatures.sign(Keyring.Domain.PREPARE, statement))
+                .build();
         message.addPrepareVotes(lastPrepareVote);
         onPrepareVote.accept(
             SignedPrepareVote.newBuilder()
@@ -185,25 +199,8 @@ final class Voter {
       }
     }
     advanceExecution();
-    for (ChainBlock block : context.chain.getExecutedPath()) {
-      // A carried block gets no commit vote: a hidden certificate could outrank its own.
-      if (block.rank.epoch() == epoch
-          && block.getSequence() <= confirmation.getConfirmedSequence()
-          && (lastCommitVote == null || block.getSequence() > lastCommitVote.getSequence())) {
-        lastCommitVote =
-            context.authentication.authenticateVote(
-                signVote(block.getSequence(), Keyring.Domain.COMMIT, block.receipt), block.receipt);
-        message.addCommitVotes(lastCommitVote);
-      }
-    }
+    commitVoter.addVotes(message);
     sendVotes(message);
-  }
-
-  private BlockVote signVote(long sequence, Keyring.Domain domain, ByteString statement) {
-    return BlockVote.newBuilder()
-        .setSequence(sequence)
-        .setSignature(context.signatures.sign(domain, statement))
-        .build();
   }
 
   private void sendVotes(ConsensusMessage.Builder message) {

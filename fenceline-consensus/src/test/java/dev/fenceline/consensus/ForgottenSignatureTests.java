@@ -4,22 +4,30 @@ import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.EpochProof;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica that loses its disk must not vote below an epoch for which it has reported. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class ForgottenSignatureTests {
-  private final TestGroup group = TestGroup.createWarm(Map.of());
-  private final TestReplica follower = group.getReplica(6);
+  private final boolean sealsVotes;
+  private final TestGroup group;
+  private final TestReplica follower;
+
+  ForgottenSignatureTests(boolean sealsVotes) {
+    this.sealsVotes = sealsVotes;
+    group = TestGroup.createWarm(sealsVotes);
+    follower = group.getReplica(6);
+  }
 
   @Test
   void staysWithinOneEpochOfStalledDisks() {
@@ -109,83 +117,30 @@ final class ForgottenSignatureTests {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void certifiesNoDroppedBlockAfterRollbackAndLaterLiar(boolean hasFifthCertificateHolder) {
-    TestReplica rolledBack = group.getReplica(4);
-    TestDisk oldDisk = rolledBack.disk.createCopy();
-    TestReplica leaderTwin = createTwin(0);
-    TestReplica lateLiarTwin = createTwin(1);
-    long sequence = group.checker.getCommittedSequence();
-    group.checker.faultyIndexes.addAll(List.of(0, 1, 4));
-    group.links = (_, recipient) -> recipient.index != 1;
-    // No certificate holds the prepare vote of replica 4, so no peer can expose its rollback.
-    group.filter =
-        (senderIndex, recipientIndex, message) -> {
-          boolean isWithheld =
-              (senderIndex == 4 && message.getPrepareVotesCount() > 0)
-                  || (recipientIndex == 2 && message.getSyncedCertificateSequence() > 0)
-                  || (message.hasPrepareCertificate()
-                      && (recipientIndex == 3
-                          || (recipientIndex == 2 && !hasFifthCertificateHolder)));
-          return isWithheld ? null : message;
-        };
-    group.getReplica(0).application.addRequest(-1);
-    group.runFor(80 * MILLISECOND);
-    assertThat(rolledBack.application.getExecutedHead().getSequence()).isEqualTo(sequence + 1);
-    assertThat(group.checker.getCommittedSequence()).isEqualTo(sequence);
-
-    List<TestReplica> oldSide = Stream.of(0, 1, 5, 6).map(group::getReplica).toList();
-    oldSide.forEach(TestReplica::pause);
-    // The faulty leader ignores the evidence of its own old disk.
-    group.filter =
-        (_, recipientIndex, message) ->
-            recipientIndex == 0 && message.hasStatus()
-                ? message.toBuilder().clearPrepareCertificate().build()
-                : message;
-    group.links = (sender, recipient) -> oldSide.contains(sender) == oldSide.contains(recipient);
-    rolledBack.restartOn(oldDisk);
-    Stream.of(2, 3).map(group::getReplica).forEach(replica -> replica.restartOn(replica.disk));
-    leaderTwin.start();
-    lateLiarTwin.start();
-    group.commitRequest(10 * SECOND);
-    group.runFor(SECOND);
-    assertThat(rolledBack.application.committed.getEpoch()).isPositive();
-    assertThat(group.checker.isCommitted(-1)).isEqualTo(hasFifthCertificateHolder);
-
-    oldSide.forEach(TestReplica::resume);
-    group.runFor(SECOND);
-    assertThat(group.getReplica(1).application.getExecutedHead().getSequence())
-        .isEqualTo(sequence + 1);
-
-    List.of(group.getReplica(0), group.getReplica(1), leaderTwin, lateLiarTwin)
-        .forEach(TestReplica::kill);
-    group.healNetwork();
-    group.commitRequest(10 * SECOND);
-    group.waitUntilAllActive();
+    new LaterLiarSchedule(group, sealsVotes)
+        .runSchedule(hasFifthCertificateHolder, SECOND, () -> {});
   }
 
   /** With one honest vote, the 2 liars and 2 keys that are retired later would be a quorum. */
   @Test
   void castsNoHonestCommitVoteForDroppedBlock() {
-    List<TestReplica> twins = List.of(createTwin(0), createTwin(1));
+    List<TestReplica> twins = List.of(group.createTwin(0), group.createTwin(1));
     List<TestReplica> oldSide = Stream.of(0, 1, 5, 6).map(group::getReplica).toList();
     long sequence = group.checker.getCommittedSequence();
-    Set<Integer> commitVoters = new HashSet<>();
     group.checker.faultyIndexes.addAll(List.of(0, 1));
     group.filter =
-        (senderIndex, recipientIndex, message) -> {
-          if (message.getEpoch() == 0 && message.getCommitVotesCount() > 0) {
-            commitVoters.add(senderIndex);
-          }
-          return message.getPrepareCertificate().getBlock().getSequence() > sequence
-                  && message.getEpoch() == 0
-                  && recipientIndex >= 2
-                  && recipientIndex <= 4
-              ? null
-              : message;
-        };
+        (_, recipientIndex, message) ->
+            message.getPrepareCertificate().getBlock().getSequence() > sequence
+                    && message.getEpoch() == 0
+                    && recipientIndex >= 2
+                    && recipientIndex <= 4
+                ? null
+                : message;
     group.getReplica(0).application.addRequest(-1);
     group.runFor(150 * MILLISECOND);
     assertThat(oldSide)
         .allMatch(replica -> replica.application.getExecutedHead().getSequence() == sequence + 1);
+    ByteString receipt = follower.application.getExecutedHead().toByteString();
 
     oldSide.forEach(TestReplica::pause);
     group.links = (sender, recipient) -> oldSide.contains(sender) == oldSide.contains(recipient);
@@ -194,13 +149,6 @@ final class ForgottenSignatureTests {
     group.commitRequest(10 * SECOND);
 
     assertThat(group.checker.isCommitted(-1)).isFalse();
-    assertThat(commitVoters).doesNotContain(2, 3, 4, 5, 6);
-  }
-
-  private TestReplica createTwin(int index) {
-    TestReplica twin = new TestReplica(group, index);
-    twin.disk = group.getReplica(index).disk.createCopy();
-    group.replicas.add(twin);
-    return twin;
+    assertThat(group.checker.getReadableVoters(receipt).stream()).doesNotContain(2, 3, 4, 5, 6);
   }
 }

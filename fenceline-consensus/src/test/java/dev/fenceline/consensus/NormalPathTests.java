@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class NormalPathTests {
   @Test
@@ -22,7 +24,9 @@ final class NormalPathTests {
 
   @Test
   void spacesBlocksAndCostsFollowerEightMessagesAndOneSyncPerBlock() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 3_200L));
+    TestGroup group =
+        TestGroup.createWarm(
+            Map.of(Setting.MAX_BLOCK_INTERVAL_US, 3_200L, Setting.DIRECT_CONFIRMATIONS, 1L));
     TestReplica follower = group.getReplica(3);
     TestReplica leader = group.getReplica(0);
     long firstSequence = group.checker.getCommittedSequence();
@@ -85,9 +89,17 @@ final class NormalPathTests {
     assertThat(group.getHighestEpoch()).isZero();
   }
 
-  @Test
-  void overlapsPhasesOfSuccessiveBlocksWhenRoundIsLongerThanInterval() {
-    TestGroup group = TestGroup.createWarm(Map.of(Setting.MAX_BLOCK_INTERVAL_US, 0L));
+  @ParameterizedTest
+  @CsvSource({"1, 8", "0, 1"})
+  void overlapsPhasesOfSuccessiveBlocksWhenRoundIsLongerThanInterval(
+      long directConfirmations, int messagesPerBlock) {
+    TestGroup group =
+        TestGroup.createWarm(
+            Map.of(
+                Setting.MAX_BLOCK_INTERVAL_US,
+                0L,
+                Setting.DIRECT_CONFIRMATIONS,
+                directConfirmations));
     TestReplica follower = group.getReplica(3);
     TestReplica leader = group.getReplica(0);
     long firstSequence = group.checker.getCommittedSequence();
@@ -100,7 +112,8 @@ final class NormalPathTests {
     int blockCount = (int) (group.checker.getCommittedSequence() - firstSequence);
     int checkpointCount = blockCount / 8;
     assertThat(blockCount).isGreaterThan(500);
-    assertThat(follower.sentMessageCount).isBetween(8 * blockCount, 8 * blockCount + 20);
+    assertThat(follower.sentMessageCount)
+        .isBetween(messagesPerBlock * blockCount, messagesPerBlock * blockCount + 20);
     assertThat(follower.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
     assertThat(leader.disk.syncCount - checkpointCount).isBetween(blockCount, blockCount + 5);
   }

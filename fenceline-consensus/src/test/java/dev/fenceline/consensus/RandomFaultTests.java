@@ -99,6 +99,8 @@ final class RandomFaultTests {
         new TestGroup(
             seed,
             Map.of(
+                Setting.DIRECT_CONFIRMATIONS,
+                seed % 4 == 0 ? 1L : 0L,
                 Setting.LEADER_TIMEOUT_MS,
                 random.nextBoolean() ? 70L : 350L,
                 Setting.LEADER_STARTUP_GRACE_MS,

@@ -131,7 +131,7 @@ final class RollbackContradictionTests {
   private void confirmWinner() {
     group.checker.onExecuted(winner.block(), winner.hash());
     group.checker.onSign(0, Keyring.Domain.COMMIT, createWinnerReceipt());
-    group.checker.onSign(1, Keyring.Domain.COMMIT, createWinnerReceipt());
+    group.checker.exposeCommitVote(1, createWinnerReceipt());
     sendCertifiedBlock(winner, createCertificate(winner, 0, 1, 2, 3, 4), 2, 3, 4);
     for (int senderIndex = 0; senderIndex <= 1; senderIndex++) {
       sendMessage(

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.Receipt;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -35,7 +36,7 @@ final class SafetyChecker {
 
   private final SignerHistory[] histories = new SignerHistory[Quorums.GROUP_SIZE];
   private final Map<ByteString, Block> blocksByHash = new HashMap<>();
-  private final Map<ByteString, BitSet> commitVoters = new HashMap<>();
+  private final Map<ByteString, ReadableVotes> commitVotes = new HashMap<>();
   private final NavigableMap<Long, ByteString> committedHashes = new TreeMap<>();
   private final Set<Long> committedRequests = new HashSet<>();
 
@@ -43,7 +44,7 @@ final class SafetyChecker {
     Arrays.setAll(histories, _ -> new SignerHistory());
   }
 
-  /** Returns the highest sequence for which 5 commit votes exist, whether or not they have met. */
+  /** Returns the highest sequence with 5 readable commit votes, whether or not they have met. */
   long getCommittedSequence() {
     return committedHashes.isEmpty() ? 0 : committedHashes.lastKey();
   }
@@ -142,14 +143,40 @@ final class SafetyChecker {
     Rank rank = new Rank(receipt.getEpoch(), receipt.getSequence());
     checkEpoch(index, history, Keyring.Domain.COMMIT, rank.epoch());
     history.highestCommitVote = Collections.max(List.of(history.highestCommitVote, rank));
-    BitSet voters = commitVoters.computeIfAbsent(message, _ -> new BitSet());
-    voters.set(index);
+    if (index == Quorums.getLeaderIndex(rank.epoch())) {
+      exposeCommitVote(index, message);
+    }
+  }
+
+  /** Returns the replicas whose commit vote for {@code receipt} is plain or can be opened. */
+  BitSet getReadableVoters(ByteString receipt) {
+    return getCommitVotes(receipt).signerIndexes;
+  }
+
+  private ReadableVotes getCommitVotes(ByteString receipt) {
+    return commitVotes.computeIfAbsent(receipt, _ -> new ReadableVotes());
+  }
+
+  void exposeCommitVote(int index, ByteString receipt) {
+    getCommitVotes(receipt).exposeVote(index);
+    countCommitVotes(receipt);
+  }
+
+  void onCommitVoteSent(int index, ByteString receipt, BlockVote vote) {
+    getCommitVotes(receipt).addVote(index, vote);
+    countCommitVotes(receipt);
+  }
+
+  private void countCommitVotes(ByteString message) {
+    Receipt receipt = ToyApplication.parseReceipt(message);
+    BitSet voters = getReadableVoters(message);
     if (voters.cardinality() >= Quorums.QUORUM) {
       voters.stream()
           .mapToObj(voter -> histories[voter])
           .forEach(
               voter ->
-                  voter.certifiedSequence = Math.max(voter.certifiedSequence, rank.sequence()));
+                  voter.certifiedSequence =
+                      Math.max(voter.certifiedSequence, receipt.getSequence()));
       recordCommit(receipt.getBlockHash());
     }
   }

@@ -30,6 +30,7 @@ final class TestGroup {
   final EventQueue events = new EventQueue();
   final SafetyChecker checker = new SafetyChecker();
   final List<TestReplica> replicas = new ArrayList<>();
+  final List<FallbackCause> fallbackCauses = new ArrayList<>();
   final long[] extraDelayNanos = new long[Quorums.GROUP_SIZE];
   final long[] extraSyncNanos = new long[Quorums.GROUP_SIZE];
   final long[][] linkDelayNanos = new long[Quorums.GROUP_SIZE][Quorums.GROUP_SIZE];
@@ -81,8 +82,20 @@ final class TestGroup {
     return group;
   }
 
+  static TestGroup createWarm(boolean sealsVotes) {
+    return createWarm(Map.of(Setting.DIRECT_CONFIRMATIONS, sealsVotes ? 0L : 1L));
+  }
+
   TestReplica getReplica(int index) {
     return replicas.get(index);
+  }
+
+  /** Adds a stopped replica with a copy of another's disk. */
+  TestReplica createTwin(int index) {
+    TestReplica twin = new TestReplica(this, index);
+    twin.disk = getReplica(index).disk.createCopy();
+    replicas.add(twin);
+    return twin;
   }
 
   long getHighestEpoch() {

@@ -1,11 +1,17 @@
 package dev.fenceline.consensus;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,14 +27,17 @@ final class TestReplica implements Scheduler {
   /** Checks its commits: that of its group, unless its disk holds another history. */
   SafetyChecker checker;
 
+  ClusterConfig config;
   TestKeyring keyring;
   ToyApplication application;
   ConsensusNode node;
   long wallClockOffsetMillis;
   int sentMessageCount;
+  ByteBuffer keyMemory;
   long receivedByteCount;
 
   private final Map<TestReplica, Long> lastDeliveryNanos = new HashMap<>();
+  private final Map<Rank, ByteString> signedReceipts = new HashMap<>();
   private final List<Runnable> pausedTasks = new ArrayList<>();
   private boolean isRunning;
   private boolean isPaused;
@@ -40,6 +49,7 @@ final class TestReplica implements Scheduler {
     this.group = group;
     this.index = index;
     checker = group.checker;
+    config = group.config;
   }
 
   boolean isRunning() {
@@ -55,11 +65,10 @@ final class TestReplica implements Scheduler {
       return;
     }
     isRunning = true;
-    keyring =
-        new TestKeyring(index, (domain, message) -> group.checker.onSign(index, domain, message));
+    keyring = new TestKeyring(index, this::onSign);
     application = new ToyApplication(this);
     Environment environment =
-        new Environment(group.config, keyring, this, TestConnection::new, group.random);
+        new Environment(config, keyring, this, TestConnection::new, group.random);
     WriteAheadLog log =
         disk.openLog(this::runAfterSync, epoch -> group.checker.onEpochSynced(index, epoch));
     node =
@@ -72,6 +81,8 @@ final class TestReplica implements Scheduler {
                 new StorageStatus() {},
                 new VoteAuthentication() {},
                 application));
+    keyMemory = ByteBuffer.allocate(Consensus.KEY_MEMORY_BYTES);
+    node.setKeyMemory(keyMemory);
     node.start(disk.checkpoint);
     application.onStatusChanged();
     runRequestTimer();
@@ -162,6 +173,14 @@ final class TestReplica implements Scheduler {
     schedule(1_000, task);
   }
 
+  private void onSign(Keyring.Domain domain, ByteString message) {
+    if (domain == Keyring.Domain.COMMIT) {
+      Receipt receipt = ToyApplication.parseReceipt(message);
+      signedReceipts.put(new Rank(receipt.getEpoch(), receipt.getSequence()), message);
+    }
+    group.checker.onSign(index, domain, message);
+  }
+
   private void runRequestTimer() {
     application.checkRequestTimer();
     schedule(100 * EventQueue.MILLISECOND, this::runRequestTimer);
@@ -220,6 +239,10 @@ final class TestReplica implements Scheduler {
     @Override
     public boolean send(Frame frame) {
       sentMessageCount++;
+      for (BlockVote vote : frame.getConsensus().getCommitVotesList()) {
+        Rank rank = new Rank(frame.getConsensus().getEpoch(), vote.getSequence());
+        group.checker.onCommitVoteSent(index, signedReceipts.get(rank), vote);
+      }
       for (TestReplica recipient : group.replicas) {
         if (recipient.index == getPeer().index()) {
           deliverMessage(recipient, frame.getConsensus());

@@ -180,6 +180,11 @@ final class ToyApplication implements Application, RequestSource, ConsensusObser
   }
 
   @Override
+  public void onConfirmationFallback(FallbackCause cause) {
+    replica.group.fallbackCauses.add(cause);
+  }
+
+  @Override
   public void onEnteringEpoch(long epoch, String cause) {
     enteredEpochCount++;
     epochCauses.add(cause);

@@ -40,6 +40,10 @@ public enum ProtocolVersion {
     return rules;
   }
 
+  public boolean hasSealedVotes() {
+    return isAtLeast(V4);
+  }
+
   public boolean reportsAppliedSequence() {
     return isAtLeast(V4);
   }

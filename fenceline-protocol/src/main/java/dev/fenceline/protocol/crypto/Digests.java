@@ -37,6 +37,8 @@ public final class Digests {
     SIGNED_STATEMENT(25),
     RECOVERY_PLAN(30),
     REPAIR_NAME(31),
+    TOKEN(40),
+    SEALED_RECEIPT(41),
     RELAYED_FRAME(13);
 
     private final byte tag;

@@ -40,6 +40,11 @@ public interface Keyring {
     return null;
   }
 
+  /** Returns the function for ephemeral keys, which are independent of the signing key. */
+  default Curve getCurve() {
+    return Curve.CURVE_25519;
+  }
+
   ByteString sign(Domain domain, ByteString message);
 
   /** Returns false for an unknown signer, a malformed signature or an oversized message too. */

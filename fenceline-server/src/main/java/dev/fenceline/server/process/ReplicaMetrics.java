@@ -1,5 +1,6 @@
 package dev.fenceline.server.process;
 
+import dev.fenceline.consensus.FallbackCause;
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.monitoring.Scrape;
 import dev.fenceline.protocol.Principal;
@@ -12,8 +13,10 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.log.LogStatistics;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a replica's status and its storage counters to Prometheus metrics, on each scrape. */
@@ -22,6 +25,7 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
 
   final OrderMetrics orderMetrics;
 
+  private final Counter fallbackCounter;
   private final Labels labels;
   private final Membership membership;
   private final ReplicaStorage storage;
@@ -38,6 +42,25 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
             Integer.toString(replica.index()));
     this.orderMetrics = new OrderMetrics(labels);
     this.storage = storage;
+    fallbackCounter =
+        Counter.builder()
+            .name(PREFIX + "confirmation_fallbacks")
+            .help("Blocks that the replica confirmed directly although it seals its commit votes.")
+            .constLabels(labels)
+            .labelNames("cause")
+            .withoutExemplars()
+            .build();
+    for (FallbackCause cause : FallbackCause.values()) {
+      fallbackCounter.initLabelValues(formatCause(cause));
+    }
+  }
+
+  void recordFallback(FallbackCause cause) {
+    fallbackCounter.labelValues(formatCause(cause)).inc();
+  }
+
+  private static String formatCause(FallbackCause cause) {
+    return cause.name().toLowerCase(Locale.ROOT);
   }
 
   @Override
@@ -72,7 +95,11 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
         ProtocolVersion.LATEST.getNumber());
     addStorage(scrape);
     addProcess(scrape);
-    return scrape.collectSnapshots().metricSnapshot(orderMetrics.collectMetric()).build();
+    return scrape
+        .collectSnapshots()
+        .metricSnapshot(orderMetrics.collectMetric())
+        .metricSnapshot(fallbackCounter.collect())
+        .build();
   }
 
   private static void addAgreement(Scrape scrape, ReplicaStatus status) {

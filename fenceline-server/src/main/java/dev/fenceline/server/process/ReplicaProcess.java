@@ -1,5 +1,6 @@
 package dev.fenceline.server.process;
 
+import dev.fenceline.consensus.FallbackCause;
 import dev.fenceline.consensus.WriteAheadLog;
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.protocol.Principal;
@@ -23,6 +24,7 @@ import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -57,11 +59,16 @@ public final class ReplicaProcess {
   /** A smaller block executes in less time than two thread wake-ups are worth. */
   private static final int MIN_BACKGROUND_REQUESTS = 24;
 
-  private record Observer(int group, EvidenceStore evidenceStore, OrderMetrics orderMetrics)
+  private record Observer(int group, EvidenceStore evidenceStore, ReplicaMetrics metrics)
       implements ReplicaObserver {
     @Override
     public void onBatchOrdered(OrderTimes times) {
-      orderMetrics.recordBatch(times);
+      metrics.orderMetrics.recordBatch(times);
+    }
+
+    @Override
+    public void onConfirmationFallback(FallbackCause cause) {
+      metrics.recordFallback(cause);
     }
 
     @Override
@@ -83,10 +90,13 @@ public final class ReplicaProcess {
   private final NettyNode network;
   private final ReplicaStorage storage;
   private final Replica replica;
+  private final MemorySegment keyMemory;
   private final ExecutorService executionThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("execution").daemon().factory());
 
-  private ReplicaProcess(NettyNode network, ReplicaStorage storage, Replica replica) {
+  private ReplicaProcess(
+      NettyNode network, ReplicaStorage storage, Replica replica, MemorySegment keyMemory) {
+    this.keyMemory = keyMemory;
     this.network = network;
     this.storage = storage;
     this.replica = replica;
@@ -148,9 +158,13 @@ public final class ReplicaProcess {
     watchRestores(network, storage, principal.group());
     ReplicaMetrics metrics =
         new ReplicaMetrics(network.getEnvironment().membership(), principal, storage);
+    MemorySegment keyMemory = ServerJvm.allocateSecretPage();
     ReplicaProcess process =
         new ReplicaProcess(
-            network, storage, startReplica(network, storage, metrics, factory, hasSpareCore));
+            network,
+            storage,
+            startReplica(network, storage, metrics, factory, keyMemory, hasSpareCore),
+            keyMemory);
     if (hasSpareCore) {
       network.execute(
           () ->
@@ -194,6 +208,7 @@ public final class ReplicaProcess {
       ReplicaStorage storage,
       ReplicaMetrics metrics,
       NodeFactory factory,
+      MemorySegment keyMemory,
       boolean hasSpareCore)
       throws IOException {
     EvidenceStore evidence =
@@ -208,14 +223,12 @@ public final class ReplicaProcess {
                   environment,
                   storage.log(),
                   storage.store(),
-                  new Observer(
-                      environment.keyring().getPrincipal().group(),
-                      evidence,
-                      metrics.orderMetrics));
+                  new Observer(environment.keyring().getPrincipal().group(), evidence, metrics));
           if (node.endpoint instanceof FramePreparer preparer && hasSpareCore) {
             network.enableWorker(preparer);
           }
           node.replica.setRestartEpoch(restartEpoch);
+          node.replica.setKeyMemory(keyMemory.asByteBuffer());
           node.start.run();
           savedForks.forEach(node.replica::addSavedFork);
           started.complete(node.replica);
@@ -232,6 +245,7 @@ public final class ReplicaProcess {
     try {
       handOverLeadership();
       network.close();
+      keyMemory.fill((byte) 0);
       executionThread.close();
       storage.close();
       exitNormally();

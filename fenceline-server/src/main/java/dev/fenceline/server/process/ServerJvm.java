@@ -3,6 +3,8 @@ package dev.fenceline.server.process;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.SystemCalls;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ public final class ServerJvm {
   /** A third of the default weight. With none, a saturated core would never get faster code. */
   static final int OPTIMIZER_NICE_VALUE = 5;
 
+  private static final int PAGE_BYTES = 4096;
   private static final int HUGE_PAGE_BYTES = 2 << 20;
 
   /** After each page, the populating thread sleeps this many times as long as the page took. */
@@ -36,6 +39,13 @@ public final class ServerJvm {
           .daemon()
           .start(() -> regions.forEach(ServerJvm::populateRegion));
     }
+  }
+
+  /** Returns a page for keys, which no collection copies, and no core dump or swap file holds. */
+  static MemorySegment allocateSecretPage() {
+    MemorySegment page = Arena.global().allocate(PAGE_BYTES, PAGE_BYTES);
+    SystemCalls.protectSecretPages(page.address(), PAGE_BYTES);
+    return page;
   }
 
   /** The JVM's own option would also delay the first compiler, whose work is urgent. */

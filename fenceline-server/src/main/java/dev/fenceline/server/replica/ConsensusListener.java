@@ -1,6 +1,7 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.ConsensusObserver;
+import dev.fenceline.consensus.FallbackCause;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -30,6 +31,11 @@ record ConsensusListener(ReplicaServices services) implements ConsensusObserver 
   @Override
   public void onEnteringEpoch(long newEpoch, String cause) {
     services.observer.onEnteringEpoch(newEpoch, cause);
+  }
+
+  @Override
+  public void onConfirmationFallback(FallbackCause cause) {
+    services.observer.onConfirmationFallback(cause);
   }
 
   @Override

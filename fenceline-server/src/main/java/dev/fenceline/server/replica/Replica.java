@@ -11,6 +11,7 @@ import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.storage.StateStore;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public final class Replica implements Endpoint, FramePreparer {
   /** Before {@link #start}, declares that the group was restarted from a backup in this epoch. */
   public void setRestartEpoch(long restartEpoch) {
     services.restoreStatus.setDirectoryRestartEpoch(restartEpoch);
+  }
+
+  /** See {@link dev.fenceline.consensus.Consensus#setKeyMemory}. */
+  public void setKeyMemory(ByteBuffer memory) {
+    services.consensus.setKeyMemory(memory);
   }
 
   /** Replays the log and starts recovery. */

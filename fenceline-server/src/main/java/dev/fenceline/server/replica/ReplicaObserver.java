@@ -1,5 +1,6 @@
 package dev.fenceline.server.replica;
 
+import dev.fenceline.consensus.FallbackCause;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.OrderTimes;
@@ -16,4 +17,7 @@ public interface ReplicaObserver {
   default void onEvidence(Evidence evidence) {}
 
   default void onEnteringEpoch(long epoch, String cause) {}
+
+  /** Called for each block that is confirmed directly although commit votes are sealed. */
+  default void onConfirmationFallback(FallbackCause cause) {}
 }

@@ -6,9 +6,10 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
-/** Linux calls that the JDK lacks. They only affect speed, so their results are ignored. */
+/** Linux calls that the JDK lacks. The process works without them, so results are ignored. */
 public final class SystemCalls {
   private static final int PRIO_PROCESS = 0;
+  private static final int MADV_DONTDUMP = 16;
   private static final int MADV_POPULATE_WRITE = 23;
 
   /** Each signature costs tens of milliseconds to link. Integer arguments all fill a register. */
@@ -30,6 +31,12 @@ public final class SystemCalls {
   /** Makes pages resident without changing their content. */
   public static void populatePages(long address, long byteCount) {
     callFunction("madvise", address, byteCount, MADV_POPULATE_WRITE);
+  }
+
+  /** Keeps pages out of core dumps and, within {@code RLIMIT_MEMLOCK}, out of swap. */
+  public static void protectSecretPages(long address, long byteCount) {
+    callFunction("madvise", address, byteCount, MADV_DONTDUMP);
+    callFunction("mlock", address, byteCount, 0);
   }
 
   private static void callFunction(String name, long first, long second, long third) {

@@ -54,6 +54,10 @@ public enum Behavior {
   ACCEPT_INVALID_SIGNATURES,
   /** Sends MACs that are valid for only some replicas. */
   PARTIAL_MACS,
+  /** Sends sealed votes with wrong tokens, hashes, ciphertexts or masks. */
+  FALSE_SEALS,
+  /** Announces stale, foreign, invalid and ever-changing token keys. */
+  FALSE_KEYS,
   /** Sends nothing. */
   SILENT,
   /** Sends nothing to a changing subset of peers and clients. */

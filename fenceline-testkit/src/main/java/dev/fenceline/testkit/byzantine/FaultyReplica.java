@@ -160,6 +160,8 @@ public final class FaultyReplica implements Endpoint {
       case UNSOLICITED_CATCH_UP -> new UnsolicitedCatchUp(environment, archive);
       case CORRUPT -> new DeliveryBehaviors.Corruption(environment);
       case PARTIAL_MACS -> new PartialMacs(environment.random());
+      case FALSE_SEALS -> new SealingBehaviors.FalseSeals(environment.random());
+      case FALSE_KEYS -> new SealingBehaviors.FalseKeys(environment);
       case TWINS,
           ACCEPT_INVALID_SIGNATURES,
           INVALID_SIGNATURES,

@@ -2,6 +2,7 @@ package dev.fenceline.testkit.byzantine;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.Curve;
 import dev.fenceline.protocol.crypto.KeyAgreement;
 import dev.fenceline.protocol.crypto.Keyring;
 import java.util.function.Predicate;
@@ -21,6 +22,11 @@ record InvalidSignatureKeyring(Keyring delegate, boolean isInvalidSigner) implem
   @Override
   public @Nullable KeyAgreement createKeyAgreement() {
     return delegate.createKeyAgreement();
+  }
+
+  @Override
+  public Curve getCurve() {
+    return delegate.getCurve();
   }
 
   @Override

@@ -76,6 +76,7 @@ final class PlanGenerator {
     drawSetting(Setting.PROVISIONAL_TTL_MS, 500, 2_000);
     drawSetting(Setting.ATTEMPT_LIFETIME_MS, 300, 800);
     drawSetting(Setting.CLOCK_JUMP_THRESHOLD_SECONDS, 60);
+    settings.put(Setting.DIRECT_CONFIRMATIONS, sampler.drawPercent(20) ? 1L : 0L);
     if (sampler.drawPercent(10)) {
       settings.put(Setting.PIPELINE_DEPTH, 1L);
     }

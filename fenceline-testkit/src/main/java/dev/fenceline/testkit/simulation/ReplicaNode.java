@@ -82,6 +82,7 @@ public final class ReplicaNode extends Node {
     if (behavior == null) {
       replica = new Replica(environment, log, monitoredStore, new Observer());
       Endpoint endpoint = random.nextBoolean() ? enableThreads(replica) : replica;
+      replica.setKeyMemory(cluster.getMonitor().getVotes().allocateKeyMemory(getPrincipal()));
       replica.setRestartEpoch(restartEpoch);
       replica.start();
       return endpoint;
@@ -95,6 +96,7 @@ public final class ReplicaNode extends Node {
             behavior,
             cluster.getArchive(getPrincipal().group()));
     replica = faulty.getPrimary();
+    replica.setKeyMemory(cluster.getMonitor().getVotes().allocateKeyMemory(getPrincipal()));
     faulty.setRestartEpoch(restartEpoch);
     faulty.start();
     return faulty;

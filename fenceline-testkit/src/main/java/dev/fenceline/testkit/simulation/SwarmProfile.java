@@ -26,7 +26,9 @@ public enum SwarmProfile {
           Behavior.HIDE_CERTIFICATES,
           Behavior.OLD_CERTIFICATES,
           Behavior.OLD_SUSPECTS,
-          Behavior.OLD_REPORTS)),
+          Behavior.OLD_REPORTS,
+          Behavior.FALSE_SEALS,
+          Behavior.FALSE_KEYS)),
 
   /** Replicas that lag, fetch blocks and install snapshots while they serve reads. */
   CATCH_UP(

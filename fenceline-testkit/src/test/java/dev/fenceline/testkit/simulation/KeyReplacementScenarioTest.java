@@ -338,9 +338,10 @@ class KeyReplacementScenarioTest {
     ByteString receipt =
         cluster.getMonitor().getState().getChain(0).get((int) vote.getSequence() - 1).getReceipt();
     Principal replaced = replicas.getFirst().getPrincipal();
+    // A sealed vote hides the signature that its MACs cover.
+    ByteString signature = firstKeyrings.get(6).sign(Keyring.Domain.COMMIT, receipt);
     var statement =
-        new SignedStatement(
-            votes.getFirst().sender(), Keyring.Domain.COMMIT, receipt, vote.getSignature());
+        new SignedStatement(votes.getFirst().sender(), Keyring.Domain.COMMIT, receipt, signature);
     ByteString signerKey = firstKeyrings.get(6).createKeyAgreement().getPublicKey();
     assertThat(Stream.of(firstKeyrings.getFirst(), cluster.createKeyring(replaced)))
         .map(

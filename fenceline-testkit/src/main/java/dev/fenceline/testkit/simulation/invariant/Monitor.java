@@ -82,7 +82,12 @@ public final class Monitor {
   }
 
   public SimulatedNetwork.FrameFilter getFrameObserver() {
-    return requests;
+    return (sender, receiver, frame) -> {
+      if (restoreOracle == null && frame.hasConsensus() && sender.isReplicaOf(receiver.group())) {
+        votes.observeMessage(sender, frame.getConsensus());
+      }
+      return requests.acceptFrame(sender, receiver, frame);
+    };
   }
 
   public int getSnapshotCount() {

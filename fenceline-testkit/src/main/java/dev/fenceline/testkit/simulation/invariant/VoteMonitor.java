@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.BlockId;
+import dev.fenceline.protocol.wire.BlockVote;
+import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
@@ -49,12 +51,28 @@ public final class VoteMonitor {
     Slot forgottenSlot = new Slot(0, 0);
 
     boolean hasContradictedForgottenVote;
+    KeyMemory keyMemory = new KeyMemory();
   }
 
   private record Position(int group, long sequence) {}
 
-  private record SignedReceipt(Position position, ByteString bytes, BitSet signerIndexes) {}
+  /**
+   * @param tokenIndexes the replicas whose tokens the liars have, for all votes
+   * @param liarsBySigner for each honest signer, the replicas that lied when it sealed its vote
+   * @param plainIndexes the signers that have sent their signature unsealed
+   */
+  private record SignedReceipt(
+      Position position,
+      long epoch,
+      ByteString bytes,
+      BitSet tokenIndexes,
+      Map<Integer, BitSet> liarsBySigner,
+      BitSet plainIndexes) {}
 
+  /** Deliberately not Quorums.QUORUM, which is part of the code under test. */
+  private static final int QUORUM = 5;
+
+  private final ConfirmationMonitor confirmations = new ConfirmationMonitor();
   private final Violations violations;
   private final Set<Principal> liars;
   private final Function<Principal, SimulatedLog> logs;
@@ -86,10 +104,26 @@ public final class VoteMonitor {
         && new Slot(receipt.getEpoch(), receipt.getSequence()).compareTo(signer.forgottenSlot) > 0;
   }
 
-  /** From now on, {@code replica} can add its signature to any receipt, however old. */
+  /** Returns the memory for the token keys of a new process of {@code replica}. */
+  public ByteBuffer allocateKeyMemory(Principal replica) {
+    Signer signer = getSigner(replica);
+    signer.keyMemory = new KeyMemory();
+    return signer.keyMemory.buffer;
+  }
+
+  /**
+   * From now on, {@code replica} can add its signature to any receipt, however old, and release the
+   * tokens of the keys in its last process's memory.
+   */
   public void addLiar(Principal replica) {
     liars.add(replica);
-    receipts.values().forEach(this::checkReceipt);
+    long exposedEpoch = getSigner(replica).keyMemory.findExposedEpoch();
+    for (SignedReceipt receipt : receipts.values()) {
+      if (receipt.epoch() == exposedEpoch && replica.isReplicaOf(receipt.position().group())) {
+        receipt.tokenIndexes().set(replica.index());
+      }
+      checkReceipt(receipt);
+    }
   }
 
   /** The liar's key is retired, and its successor starts with no votes. */
@@ -130,6 +164,52 @@ public final class VoteMonitor {
       case EPOCH_REPORT -> observeReport(replica, statement.message());
       default -> {}
     }
+  }
+
+  void observeMessage(Principal sender, ConsensusMessage message) {
+    long epoch = message.getEpoch();
+    if (message.getSyncedCertificateSequence() > 0) {
+      confirmations.observeConfirmation(sender, epoch, message.getSyncedCertificateSequence());
+    }
+    if (liars.contains(sender)) {
+      return;
+    }
+    if (!message.getTokenKey().isEmpty()) {
+      checkErasure(sender, epoch);
+    }
+    for (BlockVote vote : message.getCommitVotesList()) {
+      Slot slot = new Slot(epoch, vote.getSequence());
+      SignedReceipt receipt = receipts.get(getSigner(sender).commitVotes.get(slot));
+      if (receipt != null) {
+        if (!vote.getSignature().isEmpty()) {
+          observePlainVote(sender, receipt);
+        }
+        recordSigner(sender, receipt);
+      }
+    }
+  }
+
+  private void observePlainVote(Principal voter, SignedReceipt receipt) {
+    BitSet confirmers = findConfirmers(receipt);
+    confirmers.or(findLiarIndexes(voter.group()));
+    confirmers.set(voter.index());
+    violations.check(
+        confirmers.cardinality() >= QUORUM || receipt.plainIndexes().get(voter.index()),
+        Invariant.VOTE_DISCIPLINE,
+        "%s sent a plain commit vote for sequence=%d, which only replicas %s have confirmed",
+        voter,
+        receipt.position().sequence(),
+        confirmers);
+    receipt.plainIndexes().set(voter.index());
+  }
+
+  private void checkErasure(Principal replica, long epoch) {
+    violations.check(
+        getSigner(replica).keyMemory.observeKeys(epoch),
+        Invariant.VOTE_DISCIPLINE,
+        "%s holds a token key of an earlier epoch in epoch=%d",
+        replica,
+        epoch);
   }
 
   private void observePrepareVote(Principal replica, ByteString message) {
@@ -210,9 +290,23 @@ public final class VoteMonitor {
             message,
             _ ->
                 new SignedReceipt(
-                    new Position(replica.group(), receipt.getSequence()), message, new BitSet()));
-    signed.signerIndexes().set(replica.index());
-    checkReceipt(signed);
+                    new Position(replica.group(), receipt.getSequence()),
+                    receipt.getEpoch(),
+                    message,
+                    new BitSet(),
+                    new HashMap<>(),
+                    new BitSet()));
+    recordSigner(replica, signed);
+  }
+
+  /** A liar can announce a key of its own, whose tokens open the votes sealed from then on. */
+  private void recordSigner(Principal signer, SignedReceipt receipt) {
+    receipt.tokenIndexes().set(signer.index());
+    receipt
+        .liarsBySigner()
+        .computeIfAbsent(signer.index(), _ -> new BitSet())
+        .or(findLiarIndexes(signer.group()));
+    checkReceipt(receipt);
   }
 
   private void checkReceipt(SignedReceipt receipt) {
@@ -223,18 +317,40 @@ public final class VoteMonitor {
   }
 
   /**
-   * The liars can add their own signatures at any later time. The threshold is deliberately not
-   * Quorums.QUORUM, which is part of the code under test.
+   * Counts the votes that are plain or can be opened. The liars can add their own at any later
+   * time. A direct confirmation counts as a token, which covers a leader's plain vote: that is in
+   * no message.
    */
   private boolean isCertifiable(SignedReceipt receipt) {
-    BitSet indexes = receipt.signerIndexes();
-    return indexes.cardinality()
-            + liars.stream()
-                .filter(
-                    liar ->
-                        liar.isReplicaOf(receipt.position().group()) && !indexes.get(liar.index()))
-                .count()
-        >= 5;
+    BitSet readableIndexes = findLiarIndexes(receipt.position().group());
+    readableIndexes.or(receipt.plainIndexes());
+    receipt
+        .liarsBySigner()
+        .forEach(
+            (signerIndex, liarIndexes) -> {
+              BitSet tokenIndexes = findConfirmers(receipt);
+              tokenIndexes.or(receipt.tokenIndexes());
+              tokenIndexes.or(liarIndexes);
+              if (tokenIndexes.cardinality() >= QUORUM) {
+                readableIndexes.set(signerIndex);
+              }
+            });
+    return readableIndexes.cardinality() >= QUORUM;
+  }
+
+  private BitSet findConfirmers(SignedReceipt receipt) {
+    Position position = receipt.position();
+    return confirmations.findConfirmers(position.group(), receipt.epoch(), position.sequence());
+  }
+
+  private BitSet findLiarIndexes(int group) {
+    BitSet indexes = new BitSet();
+    for (Principal liar : liars) {
+      if (liar.isReplicaOf(group)) {
+        indexes.set(liar.index());
+      }
+    }
+    return indexes;
   }
 
   /**
@@ -298,6 +414,7 @@ public final class VoteMonitor {
     Slot reported = new Slot(fields.getLong(), fields.getLong());
     Signer signer = getSigner(replica);
     checkEpoch(replica, "report", epoch);
+    checkErasure(replica, epoch);
     Slot voted = signer.commitVotes.lowerKey(new Slot(epoch, 0));
     violations.check(
         voted == null || voted.compareTo(reported) <= 0 || excuseContradiction(signer, voted),

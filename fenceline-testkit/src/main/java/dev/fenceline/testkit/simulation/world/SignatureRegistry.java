@@ -3,6 +3,7 @@ package dev.fenceline.testkit.simulation.world;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.Curve;
 import dev.fenceline.protocol.crypto.KeyAgreement;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.MacKey;
@@ -90,6 +91,11 @@ public final class SignatureRegistry {
       }
 
       @Override
+      public Curve getCurve() {
+        return SignatureRegistry::multiplyPoint;
+      }
+
+      @Override
       public ByteString sign(Domain domain, ByteString message) {
         return signStatement(new Statement(principal, domain, message), ownKey);
       }
@@ -125,6 +131,16 @@ public final class SignatureRegistry {
         return isValid;
       }
     };
+  }
+
+  /** A key agreement without secrecy. Like X25519, it refuses the point 0. */
+  private static boolean multiplyPoint(byte[] scalar, byte[] point, byte[] product) {
+    boolean isValid = false;
+    for (int index = 0; index < Curve.KEY_BYTES; index++) {
+      isValid |= point[index] != 0;
+      product[index] = (byte) (scalar[index] ^ point[index]);
+    }
+    return isValid;
   }
 
   private ByteString signStatement(Statement statement, ByteString publicKey) {
