@@ -81,6 +81,12 @@ public interface FencelineClient extends AutoCloseable {
   /** Reverses a committed decision's leases and ledger lines, at most once. */
   CompletableFuture<Compensation> compensate(DecisionId original);
 
+  /**
+   * Like {@link #compensate}, but skips the leases and blocked windows that later decisions have
+   * released, replaced or taken. Both calls share the one compensation that a decision can have.
+   */
+  CompletableFuture<Compensation> compensateRemainder(DecisionId original);
+
   /** Reads a resource and the first {@link Limits#MAX_PAGE_SIZE} of its leases. */
   default CompletableFuture<ResourceState> readResource(String resource) {
     return readResource(resource, TimeWindow.ALL, Limits.MAX_PAGE_SIZE);

@@ -53,6 +53,13 @@ record BlockedWindows(List<StoredWindow> windows) {
     return windows.isEmpty() ? NONE : new BlockedWindows(windows);
   }
 
+  /** Returns the resource's windows after the effects that precede {@code effect} in its chain. */
+  static BlockedWindows findBefore(ResolvedEffect effect) {
+    return effect.previous == null
+        ? effect.resource.blockedWindows
+        : findBefore(effect.previous).applyEffect(effect.previous);
+  }
+
   int getByteCount() {
     return windows.size() * WINDOW_BYTES;
   }

@@ -15,7 +15,7 @@ final class Conflicts {
   static EffectFailure addConflict(
       EffectFailure failure, ResolvedEffect effect, @Nullable ReservedDecision own) {
     if (failure.getReason() == FailureReason.RESOURCE_BLOCKED) {
-      BlockedWindow window = findWindowsBefore(effect).findOverlap(effect);
+      BlockedWindow window = BlockedWindows.findBefore(effect).findOverlap(effect);
       return window == null ? failure : failure.toBuilder().setBlockedWindow(window).build();
     }
     LeaseRecord lease =
@@ -25,12 +25,6 @@ final class Conflicts {
           default -> null;
         };
     return lease == null ? failure : failure.toBuilder().setConflictingLease(lease).build();
-  }
-
-  private static BlockedWindows findWindowsBefore(ResolvedEffect effect) {
-    return effect.previous == null
-        ? effect.resource.blockedWindows
-        : findWindowsBefore(effect.previous).applyEffect(effect.previous);
   }
 
   private static @Nullable LeaseRecord findOverlappingLease(

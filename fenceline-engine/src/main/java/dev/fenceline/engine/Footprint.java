@@ -26,7 +26,7 @@ final class Footprint {
   final Windows acquired;
   final Windows released;
 
-  /** Whether the chain expects a version or changes blocked windows. */
+  /** Whether the chain expects a version, changes blocked windows or voids a window. */
   final boolean excludesWriters;
 
   final boolean changesBlockedWindows;

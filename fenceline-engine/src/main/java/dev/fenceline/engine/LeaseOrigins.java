@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  * Tells apart leases with equal starts and holders. A lease's origin is the timestamp of the commit
  * that acquired it, or 0 under rules version 1. A compensation releases only leases with the
  * origins that it names, and restores leases with their former origins. See
- * journal/compensation.md.
+ * journal/compensation.md. A lease that its own decision's compensation has voided is never
+ * restored.
  */
 final class LeaseOrigins {
   private LeaseOrigins() {}
 
   /**
-   * Returns an {@code INFEASIBLE} vote if a compensation would release another lease than it names.
-   * Once it is reserved, admission blocks every other release of that lease.
+   * Returns an {@code INFEASIBLE} vote if a compensation would release another lease than it names,
+   * restore a voided one or void one that exists. Once it is reserved, admission blocks every other
+   * release of that lease.
    */
   static @Nullable CandidateVote findMismatch(
       GroupState state, ParsedAttempt attempt, ResolvedPart part) throws RefusalException {
@@ -45,7 +47,7 @@ final class LeaseOrigins {
     ReservedDecision own = state.reservations.findDecision(DecisionIndex.createDecisionId(attempt));
     for (int index = 0; index < effects.size(); index++) {
       ResolvedEffect effect = effects.get(index);
-      FailureReason reason = checkOrigin(effect, origins.get(index), own);
+      FailureReason reason = checkOrigin(state, effect, origins.get(index), own);
       if (reason != null) {
         return state.admission.createInfeasibleVote(
             part, new Feasibility.Failure(effect.index, reason), own);
@@ -55,7 +57,7 @@ final class LeaseOrigins {
   }
 
   private static @Nullable FailureReason checkOrigin(
-      ResolvedEffect effect, long origin, @Nullable ReservedDecision own) {
+      GroupState state, ResolvedEffect effect, long origin, @Nullable ReservedDecision own) {
     Contention contention = effect.resource.contention;
     return switch (effect.operation) {
       case EffectCursor.RELEASE_LEASE ->
@@ -67,7 +69,16 @@ final class LeaseOrigins {
                   || (contention != null && contention.holds.changesBlockedWindows(own))
               ? null
               : FailureReason.NOT_BLOCKED;
-      default -> null;
+      case EffectCursor.VOID_WINDOW ->
+          // Admission blocks it beside any writer, whose reservation may remove the window.
+          isWindowKept(effect, origin)
+                  && (contention == null || contention.holds.countWriters(own) == 0)
+              ? FailureReason.WINDOW_STILL_HELD
+              : null;
+      default ->
+          state.resources.isVoided(effect.resource, origin)
+              ? FailureReason.ORIGIN_COMPENSATED
+              : null;
     };
   }
 
@@ -108,6 +119,21 @@ final class LeaseOrigins {
   private static boolean isAcquireReserved(ResolvedEffect release, @Nullable ReservedDecision own) {
     Contention contention = release.resource.contention;
     return contention != null && contention.holds.acquiresLease(release, own);
+  }
+
+  /**
+   * Returns whether a lease or a blocked window with {@code origin} outlasts the earlier effects.
+   */
+  private static boolean isWindowKept(ResolvedEffect effect, long origin) {
+    Calendar calendar = effect.resource.calendar;
+    return (calendar != null
+            && calendar.seekLease(effect.first)
+            && calendar.getStart() == effect.first
+            && calendar.getOrigin() == origin
+            && calendar.getEnd() == effect.second
+            && Feasibility.findEarlierChange(effect) == null)
+        || (isBlocked(effect, origin)
+            && BlockedWindows.findBefore(effect).findWindow(effect) != null);
   }
 
   private static boolean isBlocked(ResolvedEffect effect, long origin) {

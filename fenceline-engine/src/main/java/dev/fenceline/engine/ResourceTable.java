@@ -6,6 +6,7 @@ import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.ReadAhead;
 import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.AmbiguousNames;
@@ -43,6 +44,7 @@ final class ResourceTable {
   static final int RESOURCE_BYTES = 1024;
 
   private static final int VERSION_BYTES = 8;
+  private static final byte[] VOIDED_ROW = {1};
 
   final ResourceListing listing;
 
@@ -103,7 +105,7 @@ final class ResourceTable {
     budget.addCost((long) part.countPageLookups() * BlockBudget.PAGE_COST);
     if (rules.checksLinePairsAndNewNames()) {
       if (!attempt.isCompensation()) {
-        checkNoLinePair(part);
+        checkNoCompensationEffect(part);
       }
       checkNewNames(part);
     }
@@ -138,11 +140,15 @@ final class ResourceTable {
   }
 
   /** The reversal of a line pair takes two records, so it may exceed the limits of a part. */
-  private static void checkNoLinePair(ResolvedPart part) throws RefusalException {
+  private static void checkNoCompensationEffect(ResolvedPart part) throws RefusalException {
     for (ResolvedEffect effect : part.effects) {
       if (effect.isPairStart) {
         throw new RefusalException(
             ErrorCode.INVALID_ARGUMENT, ReasonCode.EFFECT_IS_LINE_PAIR, effect.index);
+      }
+      if (effect.operation == EffectCursor.VOID_WINDOW) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT, ReasonCode.EFFECT_IS_VOID_WINDOW, effect.index);
       }
     }
   }
@@ -249,6 +255,8 @@ final class ResourceTable {
         calendar.removeLease();
       }
       case EffectCursor.POST_LEDGER_LINE -> resource.balance += effect.first;
+      case EffectCursor.VOID_WINDOW ->
+          historyRows.putRow(createVoidedKey(resource, effect.leaseOrigin), VOIDED_ROW);
       case EffectCursor.BLOCK_RESOURCE, EffectCursor.UNBLOCK_RESOURCE ->
           changeBlockedWindows(effect);
       default -> {
@@ -256,6 +264,15 @@ final class ResourceTable {
       }
     }
     markDirty(resource);
+  }
+
+  /** Returns whether a compensation has voided a window of {@code resource} with this origin. */
+  boolean isVoided(Resource resource, long origin) {
+    return historyRows.getRow(createVoidedKey(resource, origin)) != null;
+  }
+
+  private static RowKey createVoidedKey(Resource resource, long origin) {
+    return new RowKey(KeySpace.VOIDED_ORIGIN.createKey(resource.name, origin));
   }
 
   private void changeBlockedWindows(ResolvedEffect effect) {

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
+import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import java.util.List;
@@ -103,6 +104,43 @@ class LeaseOriginsTest {
     cluster.finalizeVerdict(1, verdict);
     assertThat(cluster.reserveAttempt(1, cluster.createRetry(compensation)).listStatuses())
         .containsExactly(expectedStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, ORIGIN_COMPENSATED", "false, WINDOW_STILL_HELD"})
+  void commitsEitherTheVoidOrTheRestorationOfALease(boolean isVoidFirst, FailureReason expected) {
+    Effect acquire = acquireLease(BERTH, 0, 10);
+    List<Long> origins = List.of(cluster.commitRemotely(acquire).getCommitTimestamp());
+    cluster.commitRemotely(releaseLease(BERTH, 0));
+    Effect voiding = new Effect.VoidWindow(BERTH, 0, 10);
+    Attempt first = createCompensation(1, origins, isVoidFirst ? voiding : acquire);
+    Attempt second = createCompensation(1, origins, isVoidFirst ? acquire : voiding);
+    Reply verdict = cluster.commitAttempt(first, cluster.reserveAttempt(1, first));
+    assertThat(cluster.reserveAttempt(1, second).listStatuses())
+        .containsExactly(CandidateStatus.BLOCKED);
+
+    cluster.finalizeVerdict(1, verdict);
+
+    // The group's second replica restarts after a quarter of the blocks.
+    for (int index = 0; index < 40; index++) {
+      assertThat(
+              cluster
+                  .reserveAttempt(1, cluster.createRetry(second))
+                  .getVote()
+                  .getCandidates(0)
+                  .getFailure()
+                  .getReason())
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void refusesAVoidOutsideACompensation() {
+    assertThat(
+            cluster
+                .commitAttempt(cluster.createAttempt(new Effect.VoidWindow(HOME_BERTH, 0, 10)))
+                .getReleaseReason())
+        .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
   }
 
   @Test

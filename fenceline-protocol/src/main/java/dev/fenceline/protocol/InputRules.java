@@ -107,6 +107,9 @@ public final class InputRules {
       throwIfPresent(describeLease(lease.resource(), lease.start(), lease.holder()));
       throwIfPresent(describeTime("end", lease.end()));
     } else if (effect instanceof Effect.WindowEffect window) {
+      if (effect instanceof Effect.VoidWindow) {
+        throw new IllegalArgumentException("void_window occurs only in a compensation");
+      }
       throwIfPresent(
           describeResource(window.resource()).or(() -> describeTime("end", window.end())));
     } else if (!(effect instanceof Effect.ReleaseLease)) {

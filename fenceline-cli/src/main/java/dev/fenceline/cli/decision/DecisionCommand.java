@@ -162,6 +162,11 @@ public final class DecisionCommand {
       description =
           "Reverse a committed decision's leases and ledger lines, at most once. Exits with 0 if none remains.")
   static final class Compensate extends NamedDecisionCommand {
+    @Option(
+        names = "--remainder",
+        description = "Skip the leases and blocked windows that later decisions have changed.")
+    boolean isRemainder;
+
     @Override
     boolean isOperatorCommand() {
       return false;
@@ -169,7 +174,9 @@ public final class DecisionCommand {
 
     @Override
     int runCommand(FencelineClient client) {
-      Compensation compensation = client.compensate(getDecisionId(client)).join();
+      DecisionId id = getDecisionId(client);
+      Compensation compensation =
+          (isRemainder ? client.compensateRemainder(id) : client.compensate(id)).join();
       Compensation.Status status = compensation.status();
       return printResult(
           ResultJson.formatCompensation(compensation),

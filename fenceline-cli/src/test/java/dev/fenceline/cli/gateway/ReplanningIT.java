@@ -131,6 +131,30 @@ class ReplanningIT {
     runCommand("external", "status", "--directory", root).getOutput();
   }
 
+  @Test
+  void cancelsACallThatWasMoved() throws Exception {
+    String berth = remoteZone + "/moved";
+    Effect lease = new Effect.AcquireLease(berth, 100, 200, "vessel");
+    Effect release = new Effect.ReleaseLease(berth, 100, "vessel");
+    commitEffects("call", lease, createFee("dues", 500));
+    commitEffects(
+        "move", release, new Effect.AcquireLease(berth, 300, 400, "vessel"), createFee("dues", 50));
+
+    JsonNode call =
+        gateway.postJson(
+            "/v1/decisions/compensate", createDecision("call").put("remainder", true), 200);
+    JsonNode move = runDecisionCommand("compensate", "move", "--remainder");
+
+    assertThat(parseEffects(call.get("skipped_effects"))).containsExactly(release);
+    assertThat(parseEffects(move.get("skipped_effects"))).containsExactly(lease);
+    assertThat(gateway.getJson("/v1/resources/" + berth).get("leases")).isEmpty();
+    assertThat(gateway.getJson("/v1/resources/" + home + "/dues").get("balance").asLong()).isZero();
+    assertThat(gateway.getJson("/v1/resources/" + berth + "/history").findValuesAsText("op"))
+        .contains("void_window");
+    gateway.postJson(
+        "/v1/decisions/commit", createCommit("void", new Effect.VoidWindow(berth, 100, 200)), 400);
+  }
+
   private JsonNode runDecisionCommand(String command, String name, String option) throws Exception {
     return runCommand(
             "decision", command, "--directory", root, "--home", home, "--name", name, option)

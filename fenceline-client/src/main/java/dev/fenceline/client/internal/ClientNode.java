@@ -12,6 +12,7 @@ import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.FreeWindowPage;
 import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
@@ -34,6 +35,7 @@ import dev.fenceline.client.internal.query.Operations;
 import dev.fenceline.client.internal.query.Queries;
 import dev.fenceline.client.internal.query.SnapshotOpener;
 import dev.fenceline.protocol.InputRules;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.evidence.Fork;
@@ -157,7 +159,19 @@ public final class ClientNode implements ClientEndpoint {
   @Override
   public CompletableFuture<Compensation> compensate(DecisionId original) {
     encoder.routeDecision(original.toKey());
-    return new Compensator(coordinator, queries).compensateDecision(original);
+    return new Compensator(coordinator, queries, /* allowsSkips= */ false)
+        .compensateDecision(original);
+  }
+
+  @Override
+  public CompletableFuture<Compensation> compensateRemainder(DecisionId original) {
+    encoder.routeDecision(original.toKey());
+    if (!getConfig().getProtocolVersion().hasReplanningEffects()) {
+      throw FencelineException.createUpgradePending(
+          "the compensation of a remainder", ProtocolVersion.V4);
+    }
+    return new Compensator(coordinator, queries, /* allowsSkips= */ true)
+        .compensateDecision(original);
   }
 
   @Override

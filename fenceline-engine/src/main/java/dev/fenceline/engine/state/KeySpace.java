@@ -51,6 +51,8 @@ public enum KeySpace {
    * version 4.
    */
   NAMED_DECISION(22),
+  /** By resource name and the origin of leases that no compensation may restore. */
+  VOIDED_ORIGIN(24),
   /** By the last sequence of an interval of blocks, and a key. See {@link ChangeIndex}. */
   CHANGE_INDEX(32),
   /** By home group and commit timestamp: a queued commit that is not in memory. */

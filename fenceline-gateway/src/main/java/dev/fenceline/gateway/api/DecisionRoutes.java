@@ -274,8 +274,10 @@ public final class DecisionRoutes {
   }
 
   private CompletableFuture<Response> compensateDecision(Request request) {
-    return client
-        .compensate(parseDecisionId(client, request.parseBody()))
+    JsonFields body = request.parseBody();
+    DecisionId id = parseDecisionId(client, body, "remainder");
+    boolean isRemainder = body.hasField("remainder") && body.getBoolean("remainder");
+    return (isRemainder ? client.compensateRemainder(id) : client.compensate(id))
         .thenApply(
             compensation ->
                 Response.ofJson(

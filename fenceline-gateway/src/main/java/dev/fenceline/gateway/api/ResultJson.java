@@ -100,6 +100,7 @@ public final class ResultJson {
     ObjectNode json = createObject().put("status", compensation.status().name());
     addCoveredDates(json, compensation.coveredDates());
     json.set("reversing_effects", EffectJson.formatEffects(compensation.reversingEffects()));
+    json.set("skipped_effects", EffectJson.formatEffects(compensation.skippedEffects()));
     json.set(
         "irreversible_commands", EffectJson.formatEffects(compensation.irreversibleCommands()));
     json.set("failure", compensation.failure().map(ResultJson::formatFailure).orElse(null));

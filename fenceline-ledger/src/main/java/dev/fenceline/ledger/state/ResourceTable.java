@@ -175,7 +175,7 @@ public final class ResourceTable {
               : "the window start=%d end=%d is not blocked".formatted(first, second);
       case EffectCursor.RELEASE_LEASE -> releaseLease(resource, cursor);
       case EffectCursor.POST_LEDGER_LINE -> postLine(resource, first, second);
-      case EffectCursor.EXTERNAL_COMMAND -> null;
+      case EffectCursor.EXTERNAL_COMMAND, EffectCursor.VOID_WINDOW -> null;
       default -> "expect_version has a version of its own";
     };
   }

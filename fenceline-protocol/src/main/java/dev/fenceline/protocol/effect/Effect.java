@@ -99,6 +99,17 @@ public sealed interface Effect {
     }
   }
 
+  /**
+   * Only in a compensation. The original's lease or blocked window is already gone, and no later
+   * compensation may restore it. It changes no lease and no blocked window.
+   */
+  record VoidWindow(String resource, long start, long end) implements WindowEffect {
+    public VoidWindow {
+      Names.checkResource(resource);
+      checkWindow("voided", start, end);
+    }
+  }
+
   private static void checkWindow(String kind, long start, long end) {
     if (start >= end) {
       throw new IllegalArgumentException(

@@ -52,7 +52,10 @@ public final class EffectCursor {
   /** Operands: start, end. */
   public static final int UNBLOCK_RESOURCE = 9;
 
-  public static final int LAST_OPERATION = UNBLOCK_RESOURCE;
+  /** Operands: start, end. */
+  public static final int VOID_WINDOW = 10;
+
+  public static final int LAST_OPERATION = VOID_WINDOW;
 
   /** A part has at most one record for each effect of a branch. */
   public static final int MAX_EFFECT_COUNT = 2 * Limits.MAX_EFFECTS_PER_BRANCH;

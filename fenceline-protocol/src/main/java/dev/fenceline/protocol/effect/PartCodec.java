@@ -106,6 +106,8 @@ public final class PartCodec {
           new Effect.BlockResource(resource, first, cursor.getSecondOperand());
       case EffectCursor.UNBLOCK_RESOURCE ->
           new Effect.UnblockResource(resource, first, cursor.getSecondOperand());
+      case EffectCursor.VOID_WINDOW ->
+          new Effect.VoidWindow(resource, first, cursor.getSecondOperand());
       default -> new Effect.ExpectVersion(resource, first);
     };
   }

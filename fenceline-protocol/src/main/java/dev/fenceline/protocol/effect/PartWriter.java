@@ -192,6 +192,9 @@ public final class PartWriter {
   }
 
   private static int getOperation(Effect.WindowEffect effect) {
+    if (effect instanceof Effect.VoidWindow) {
+      return EffectCursor.VOID_WINDOW;
+    }
     return effect instanceof Effect.BlockResource
         ? EffectCursor.BLOCK_RESOURCE
         : EffectCursor.UNBLOCK_RESOURCE;

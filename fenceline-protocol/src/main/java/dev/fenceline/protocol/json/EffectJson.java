@@ -137,6 +137,9 @@ public final class EffectJson {
 
   /** Returns the value of the field {@code op}. */
   public static String getOperationName(Effect.WindowEffect effect) {
+    if (effect instanceof Effect.VoidWindow) {
+      return "void_window";
+    }
     return effect instanceof Effect.BlockResource ? "block_resource" : "unblock_resource";
   }
 
@@ -202,6 +205,7 @@ public final class EffectJson {
               fields.checkNames(VERSION_FIELDS).getText("resource"), fields.getLong("version"));
       case "block_resource" -> parseWindow(fields, allowsIsoTimes, Effect.BlockResource::new);
       case "unblock_resource" -> parseWindow(fields, allowsIsoTimes, Effect.UnblockResource::new);
+      case "void_window" -> parseWindow(fields, allowsIsoTimes, Effect.VoidWindow::new);
       default ->
           throw new IllegalArgumentException(
               "unknown op "

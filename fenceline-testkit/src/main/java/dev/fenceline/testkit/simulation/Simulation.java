@@ -41,6 +41,7 @@ public final class Simulation {
   private final SwarmProfile profile;
   private final Workload workload;
   private final @Nullable SnapshotWorkload snapshots;
+  private final @Nullable ReplanningWorkload replanning;
   private final FaultSchedule faults;
   private final boolean replacesKeys;
   private final boolean switchesVersion;
@@ -67,6 +68,8 @@ public final class Simulation {
     // 13 is coprime to the other periods too.
     snapshots =
         seed % 13 < 3 ? new SnapshotWorkload(cluster, new RandomSampler(random.split())) : null;
+    replanning =
+        seed % 13 >= 10 ? new ReplanningWorkload(cluster, new RandomSampler(random.split())) : null;
   }
 
   /** Runs one seed on the calling thread. {@code traceOutput} receives a line for each event. */
@@ -121,6 +124,9 @@ public final class Simulation {
     if (snapshots != null) {
       snapshots.scheduleOperations(isLong ? 40 : 12, durationNanos);
     }
+    if (replanning != null) {
+      replanning.scheduleOperations(isLong ? 20 : 8, durationNanos);
+    }
     faults.scheduleFaults(durationNanos);
     if (replacesKeys || switchesVersion) {
       scheduleChanges(durationNanos);
@@ -131,6 +137,9 @@ public final class Simulation {
     cluster.runUntilClear(PROGRESS_TIMEOUT, workload::findPendingDecision);
     cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
     cluster.getMonitor().checkFinalState();
+    if (replanning != null) {
+      replanning.checkFinalState();
+    }
     CompletableFuture<ResourceState> read = workload.startFinalRead();
     cluster.runUntil(
         PROGRESS_TIMEOUT, "a read succeeds", () -> read.state() == Future.State.SUCCESS);
@@ -162,6 +171,7 @@ public final class Simulation {
     counts.put("epochs_with_commits", state.getEpochCount());
     counts.put("pruned_checkpoints", (long) cluster.getMonitor().getPrunedCheckpointCount());
     counts.put("commits_checked_past_retention", (long) retainedCommitCount);
+    counts.put("skipped_reversals", replanning == null ? 0L : replanning.getSkippedEffectCount());
     counts.put("reads", (long) workload.getCompletedReadCount());
     counts.put("read_snapshots", (long) cluster.getMonitor().getReadSnapshots().getSnapshotCount());
     counts.put("replica_reads", cluster.getMonitor().getReplicaReadCount());

@@ -157,7 +157,7 @@ public final class SerialReference {
         }
         undoLog.push(() -> resource.blockedWindows.add(window));
       }
-      case Effect.ExternalCommand _ -> {}
+      case Effect.ExternalCommand _, Effect.VoidWindow _ -> {}
     }
     return true;
   }

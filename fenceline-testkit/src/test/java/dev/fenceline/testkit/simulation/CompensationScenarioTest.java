@@ -3,22 +3,29 @@ package dev.fenceline.testkit.simulation;
 import static dev.fenceline.client.Compensation.Status.INFEASIBLE;
 import static dev.fenceline.client.Compensation.Status.REVERSED;
 import static dev.fenceline.protocol.effect.Effect.PostLedgerLine.NO_MINIMUM;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.FailureReason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every decision has its home in group 0. */
 final class CompensationScenarioTest {
   private static final String BERTH = Scenario.getBerth(1);
+  private static final Effect FEE =
+      new Effect.PostLedgerLine(ClusterPlan.getZone(0) + "/fees", 5, NO_MINIMUM, "");
 
   private Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
 
@@ -94,6 +103,108 @@ final class CompensationScenarioTest {
         "first", acquireLease(BERTH, 100, 900), releaseLease(BERTH), acquireLease(BERTH, 100, 200));
     commitEffects("other", acquireLease(BERTH, 200, 900));
     assertThat(compensateDecision("first").status()).isEqualTo(REVERSED);
+  }
+
+  /** {@code order} lists the decisions of a booking that was moved twice, across both groups. */
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "acb", "bac", "bca", "cab", "cba"})
+  void cancelsAMovedBookingInAnyOrder(String order) {
+    String otherBerth = Scenario.getBerth(0);
+    commitEffects("a", acquireLease(BERTH, 100, 200), FEE);
+    commitEffects("b", releaseLease(BERTH), acquireLease(otherBerth, 100, 200), FEE);
+    commitEffects("c", releaseLease(otherBerth), acquireLease(BERTH, 300, 400), FEE);
+
+    for (String name : order.split("", 0)) {
+      assertThat(compensateRemainder(name).status()).as(name).isEqualTo(REVERSED);
+    }
+
+    assertThat(scenario.readHolders(0, 0)).isEmpty();
+    assertThat(scenario.readHolders(0, 1)).isEmpty();
+    assertThat(readBalance(FEE.resource())).isZero();
+  }
+
+  @Test
+  void neverRestoresALeaseOrAWindowWhoseDecisionIsCompensated() {
+    Effect block = new Effect.BlockResource(BERTH, 100, 200);
+    commitEffects("booking", acquireLease(BERTH, 100, 200), block, FEE);
+    commitEffects("removal", releaseLease(BERTH), new Effect.UnblockResource(BERTH, 100, 200));
+    Compensation first = compensateRemainder("booking");
+    assertThat(first.reversingEffects())
+        .extracting(Effect::resource)
+        .containsExactly(FEE.resource());
+    assertThat(first.skippedEffects()).hasSize(2).contains(releaseLease(BERTH));
+    assertThat(compensateDecision("booking"))
+        .returns(first.reversingEffects(), Compensation::reversingEffects)
+        .returns(first.skippedEffects(), Compensation::skippedEffects);
+
+    assertThat(compensateDecision("removal").failure().orElseThrow().reason())
+        .isEqualTo(FailureReason.ORIGIN_COMPENSATED);
+    assertThat(compensateRemainder("removal"))
+        .returns(Compensation.Status.NOTHING_TO_REVERSE, Compensation::status)
+        .returns(List.of(acquireLease(BERTH, 100, 200), block), Compensation::skippedEffects);
+  }
+
+  @Test
+  void releasesASkippedLeaseThatIsRestoredJustBeforeTheCommit() {
+    commitEffects("booking", acquireLease(BERTH, 100, 200), FEE);
+    commitEffects("removal", releaseLease(BERTH));
+    List<Scenario.HeldFrame> launches = new ArrayList<>();
+    ByteString voidPart =
+        ByteString.copyFrom(PartCodec.encodePart(List.of(new Effect.VoidWindow(BERTH, 100, 200))));
+    Runnable resume =
+        scenario.holdFrames(
+            launches,
+            (sender, _, frame) ->
+                sender.equals(Principal.ofCoordinator(1))
+                    && frame
+                        .toByteString()
+                        .toString(ISO_8859_1)
+                        .contains(voidPart.toString(ISO_8859_1)));
+    CompletableFuture<Compensation> call =
+        getClient(1).compensateRemainder(Scenario.createId("booking"));
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the lease is skipped", () -> !launches.isEmpty());
+    assertThat(compensateDecision("removal").status()).isEqualTo(REVERSED);
+    resume.run();
+
+    assertThat(scenario.awaitResult(call))
+        .returns(REVERSED, Compensation::status)
+        .returns(List.of(), Compensation::skippedEffects);
+    assertThat(scenario.readHolders(0, 1)).isEmpty();
+  }
+
+  @Test
+  void skipsOnlyTheRestorationOfAWindowThatIsTaken() {
+    commitEffects("booking", acquireLease(BERTH, 100, 200), acquireLease(BERTH, 300, 400));
+    commitEffects(
+        "move",
+        new Effect.ReleaseLease(BERTH, 300, "vessel"),
+        acquireLease(BERTH, 350, 450),
+        releaseLease(BERTH));
+    commitEffects("rival", new Effect.AcquireLease(BERTH, 150, 250, "rival"));
+
+    assertThat(compensateRemainder("move").skippedEffects())
+        .containsExactly(acquireLease(BERTH, 100, 200));
+    assertThat(scenario.readHolders(0, 1)).containsExactly("rival", "vessel");
+  }
+
+  @Test
+  void refusesTheNewEffectsAndARemainderBeforeTheSwitch() {
+    scenario = new Scenario(ClusterPlan.createDefault(2).withInitialVersion(ProtocolVersion.V3));
+    DecisionId id = Scenario.createId("early");
+
+    assertThat(
+            List.<ThrowingCallable>of(
+                () -> getClient(0).compensateRemainder(id).join(),
+                () ->
+                    getClient(0)
+                        .launch(id, List.of(Branch.of(new Effect.BlockResource(BERTH, 0, 1)))),
+                () ->
+                    getClient(0)
+                        .launch(
+                            id,
+                            List.of(Branch.of(new Effect.ReleaseLease(BERTH, 0, 1, "vessel"))))))
+        .map(call -> catchThrowableOfType(FencelineException.class, call).getCode())
+        .containsOnly(FencelineException.Code.UPGRADE_PENDING);
   }
 
   @Test
@@ -185,6 +296,10 @@ final class CompensationScenarioTest {
 
   private Compensation compensateDecision(String name) {
     return scenario.awaitResult(getClient(0).compensate(Scenario.createId(name)));
+  }
+
+  private Compensation compensateRemainder(String name) {
+    return scenario.awaitResult(getClient(0).compensateRemainder(Scenario.createId(name)));
   }
 
   private void commitEffects(String name, Effect... effects) {

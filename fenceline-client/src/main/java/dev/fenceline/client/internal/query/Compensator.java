@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal.query;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
@@ -9,10 +10,13 @@ import dev.fenceline.client.internal.decision.Coordinator;
 import dev.fenceline.client.internal.decision.InfeasibleException;
 import dev.fenceline.client.internal.decision.Outcomes;
 import dev.fenceline.protocol.InvalidInputException;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
@@ -20,10 +24,12 @@ import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +41,10 @@ import org.jspecify.annotations.Nullable;
 public final class Compensator {
   private final Coordinator coordinator;
   private final Queries queries;
+  private final boolean allowsSkips;
 
-  public Compensator(Coordinator coordinator, Queries queries) {
+  public Compensator(Coordinator coordinator, Queries queries, boolean allowsSkips) {
+    this.allowsSkips = allowsSkips;
     this.coordinator = coordinator;
     this.queries = queries;
   }
@@ -58,6 +66,7 @@ public final class Compensator {
                         new Compensation(
                             Compensation.Status.NOT_COMMITTED,
                             Optional.empty(),
+                            List.of(),
                             List.of(),
                             List.of(),
                             Optional.empty(),
@@ -165,7 +174,8 @@ public final class Compensator {
                 answer.hasOutcome()
                     ? checkReversed(id, answer.getOutcome())
                         .thenCompose(unused -> coordinator.lookUpOutcome(id))
-                        .thenApply(outcome -> Optional.of(convertOutcome(outcome, reversals)))
+                        .thenCompose(outcome -> describeOutcome(outcome, reversals))
+                        .thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.empty()));
   }
 
@@ -174,37 +184,78 @@ public final class Compensator {
     List<Reversal> parts = reversals.stream().filter(part -> !part.steps().isEmpty()).toList();
     if (parts.isEmpty()) {
       return CompletableFuture.completedFuture(
-          createResult(Compensation.Status.NOTHING_TO_REVERSE, null, reversals, null));
+          createResult(Compensation.Status.NOTHING_TO_REVERSE, null, reversals, List.of(), null));
     }
     return mapConcurrently(
             parts,
             part ->
                 new LeaseTracer(queries, part, other -> readReversal(other, part.group()))
                     .traceLeases())
-        .thenCompose(traced -> startCommit(id, traced, retentionDate))
-        .thenApply(outcome -> convertOutcome(outcome, reversals))
+        .thenCompose(
+            traced -> commitPlan(id, reversals, new ReversalPlan(queries, traced), retentionDate));
+  }
+
+  private CompletableFuture<Compensation> commitPlan(
+      DecisionId id, List<Reversal> reversals, ReversalPlan plan, long retentionDate) {
+    List<Reversal> parts = plan.listParts();
+    if (parts.isEmpty()) {
+      return confirmUnrecorded(
+          id,
+          reversals,
+          createResult(Compensation.Status.NOTHING_TO_REVERSE, null, reversals, List.of(), null));
+    }
+    return startCommit(id, parts, retentionDate)
+        .thenCompose(
+            outcome ->
+                outcome instanceof Outcome.Committed
+                    ? CompletableFuture.completedFuture(
+                        convertOutcome(outcome, reversals, listEffects(parts)))
+                    : describeOutcome(outcome, reversals))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof InfeasibleException infeasible
-                    ? confirmInfeasibility(id, reversals, infeasible.failure.orElse(null))
+                    ? handleInfeasibility(
+                        id, reversals, plan, retentionDate, infeasible.failure.orElse(null))
                     : CompletableFuture.failedFuture(failure));
   }
 
+  private CompletableFuture<Compensation> handleInfeasibility(
+      DecisionId id,
+      List<Reversal> reversals,
+      ReversalPlan plan,
+      long retentionDate,
+      @Nullable Infeasibility failure) {
+    Compensation infeasible =
+        createResult(
+            Compensation.Status.INFEASIBLE,
+            null,
+            reversals,
+            listEffects(plan.listParts()),
+            failure);
+    return (allowsSkips && failure != null
+            ? plan.skipFailedStep(failure)
+            : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            canRetry ->
+                canRetry
+                    ? commitPlan(id, reversals, plan, retentionDate)
+                    : confirmUnrecorded(id, reversals, infeasible));
+  }
+
   /** A participant also votes {@code INFEASIBLE} once a concurrent call has released the leases. */
-  private CompletableFuture<Compensation> confirmInfeasibility(
-      DecisionId id, List<Reversal> reversals, @Nullable Infeasibility infeasibility) {
+  private CompletableFuture<Compensation> confirmUnrecorded(
+      DecisionId id, List<Reversal> reversals, Compensation unrecorded) {
     return readRecordedResult(id, reversals)
         .handle(
             (recorded, failure) -> {
               if (failure == null) {
-                return recorded.orElseGet(
-                    () ->
-                        createResult(
-                            Compensation.Status.INFEASIBLE, null, reversals, infeasibility));
+                return recorded.orElse(unrecorded);
               }
               Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
               return convertOutcome(
-                  new Outcome.Unknown(id, String.valueOf(cause.getMessage()), 0), reversals);
+                  new Outcome.Unknown(id, String.valueOf(cause.getMessage()), 0),
+                  reversals,
+                  listEffects(reversals));
             });
   }
 
@@ -219,30 +270,69 @@ public final class Compensator {
     return coordinator.commitCompensation(id, effects, origins, retentionDate);
   }
 
-  private static Compensation convertOutcome(Outcome outcome, List<Reversal> reversals) {
-    // A client of another release may have encoded the same reversal differently.
+  /**
+   * Reads what a recorded compensation has applied, unless its id is that of the whole reversal.
+   */
+  private CompletableFuture<Compensation> describeOutcome(
+      Outcome outcome, List<Reversal> reversals) {
     Outcome decided = outcome instanceof Outcome.Conflict conflict ? conflict.winner() : outcome;
-    Compensation.Status status = Compensation.Status.ABORTED;
-    if (decided instanceof Outcome.Committed) {
-      status = Compensation.Status.REVERSED;
-    } else if (decided instanceof Outcome.Unknown) {
-      status = Compensation.Status.UNKNOWN;
-    }
-    return createResult(status, decided, reversals, null);
+    CompletableFuture<List<Effect>> effects =
+        decided instanceof Outcome.Committed committed && !isWholeReversal(committed, reversals)
+            ? queries
+                .readParts(committed.decision(), Outcomes.parseOutcome(committed))
+                .thenApply(BranchParts::listEffects)
+            : CompletableFuture.completedFuture(listEffects(reversals));
+    return effects.thenApply(applied -> convertOutcome(decided, reversals, applied));
   }
 
+  private static boolean isWholeReversal(Outcome.Committed committed, List<Reversal> reversals) {
+    Candidate.Builder branch = Candidate.newBuilder();
+    for (Reversal part : reversals) {
+      if (!part.steps().isEmpty()) {
+        branch.addParts(
+            Restores.describePart(
+                part.group(), ByteString.copyFrom(PartCodec.encodePart(part.listEffects()))));
+      }
+    }
+    return Digests.computeBranchId(committed.decision().toKey(), branch.build())
+        .equals(Outcomes.parseOutcome(committed).getBranchId());
+  }
+
+  private static Compensation convertOutcome(
+      Outcome outcome, List<Reversal> reversals, List<Effect> effects) {
+    Compensation.Status status = Compensation.Status.ABORTED;
+    if (outcome instanceof Outcome.Committed) {
+      status = Compensation.Status.REVERSED;
+    } else if (outcome instanceof Outcome.Unknown) {
+      status = Compensation.Status.UNKNOWN;
+    }
+    return createResult(status, outcome, reversals, effects, null);
+  }
+
+  /**
+   * {@code effects} are those of the compensating branch, and {@code reversals} the whole reversal.
+   */
   private static Compensation createResult(
       Compensation.Status status,
       @Nullable Outcome outcome,
       List<Reversal> reversals,
+      List<Effect> effects,
       @Nullable Infeasibility failure) {
+    Set<Effect> included = new HashSet<>(effects);
     return new Compensation(
         status,
         Optional.ofNullable(outcome),
-        reversals.stream().flatMap(reversal -> reversal.listEffects().stream()).toList(),
+        effects.stream().filter(effect -> !(effect instanceof Effect.VoidWindow)).toList(),
+        listEffects(reversals).stream()
+            .filter(effect -> Reversal.isLeaseEffect(effect) && !included.contains(effect))
+            .toList(),
         reversals.stream().flatMap(reversal -> reversal.commands().stream()).toList(),
         Optional.ofNullable(failure),
         Optional.empty());
+  }
+
+  private static List<Effect> listEffects(List<Reversal> parts) {
+    return parts.stream().flatMap(part -> part.listEffects().stream()).toList();
   }
 
   private static <T, R> CompletableFuture<List<R>> mapConcurrently(

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The effects that undo a committed part, and its commands, which nothing undoes. */
 public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand> commands) {
@@ -18,8 +20,20 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
    * @param version the version that the original gave the resource
    * @param leaseOrigin identifies the lease to release or restore; 0 if the group has not recorded
    *     it
+   * @param replacement what takes the place of a release or an unblock that is skipped; null for
+   *     other steps, and for a lease without an origin
    */
-  public record Step(Effect effect, long version, long leaseOrigin) {}
+  public record Step(Effect effect, long version, long leaseOrigin, @Nullable Effect replacement) {
+    Step(Effect effect, long version, long leaseOrigin) {
+      this(effect, version, leaseOrigin, null);
+    }
+
+    boolean isSkippable() {
+      return replacement != null
+          || effect instanceof Effect.AcquireLease
+          || effect instanceof Effect.BlockResource;
+    }
+  }
 
   /** {@code applied} covers all effects of the part. */
   public static Reversal createReversal(int group, Applied applied) {
@@ -45,7 +59,10 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
       if (effect instanceof Effect.AcquireLease lease) {
         steps.add(
             new Step(
-                new Effect.ReleaseLease(resource, lease.start(), lease.holder()), version, origin));
+                new Effect.ReleaseLease(resource, lease.start(), lease.holder()),
+                version,
+                origin,
+                origin == 0 ? null : new Effect.VoidWindow(resource, lease.start(), lease.end())));
       } else if (effect instanceof Effect.ReleaseLease lease) {
         var inverse =
             new Effect.AcquireLease(resource, lease.start(), releasedEnds.next(), lease.holder());
@@ -56,7 +73,10 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
       } else if (effect instanceof Effect.BlockResource block) {
         steps.add(
             new Step(
-                new Effect.UnblockResource(resource, block.start(), block.end()), version, origin));
+                new Effect.UnblockResource(resource, block.start(), block.end()),
+                version,
+                origin,
+                new Effect.VoidWindow(resource, block.start(), block.end())));
       } else if (effect instanceof Effect.UnblockResource unblock) {
         if (!steps.removeIf(step -> step.effect().equals(unblock))) {
           steps.add(
@@ -90,6 +110,18 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
     return new Reversal(group, steps, commands);
   }
 
+  /** Puts the replacements last, where the other steps have removed what they still could. */
+  Reversal withoutSteps(Set<Step> skippedSteps) {
+    List<Step> remaining = new ArrayList<>(steps);
+    remaining.removeIf(skippedSteps::contains);
+    for (Step step : steps) {
+      if (step.replacement() != null && skippedSteps.contains(step)) {
+        remaining.add(new Step(step.replacement(), step.version(), step.leaseOrigin()));
+      }
+    }
+    return new Reversal(group, remaining, commands);
+  }
+
   public List<Effect> listEffects() {
     return steps.stream().map(Step::effect).toList();
   }
@@ -109,7 +141,7 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
     return effect instanceof Effect.BlockResource ? 2 : 1;
   }
 
-  private static boolean isLeaseEffect(Effect effect) {
+  static boolean isLeaseEffect(Effect effect) {
     return effect instanceof Effect.AcquireLease
         || effect instanceof Effect.ReleaseLease
         || effect instanceof Effect.WindowEffect;

@@ -15,10 +15,12 @@ import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
@@ -101,7 +103,19 @@ final class CompensationTest extends ScriptedTestBase {
   void reportsReversedIfAConcurrentCallMadeTheReversalInfeasible() {
     var compensation = startInfeasibleCompensation();
     answerCommitted();
-    home.answerBatch(lookup -> ScriptedCluster.createCommitted(lookup, 0));
+    Candidate reversal =
+        Candidate.newBuilder()
+            .addParts(Restores.describePart(0, createApplied(RELEASE).getPart()))
+            .build();
+    home.answerBatch(
+        lookup -> {
+          Result.Builder result = ScriptedCluster.createCommitted(lookup, 0).toBuilder();
+          result
+              .getVerdictBuilder()
+              .getOutcomeBuilder()
+              .setBranchId(Digests.computeBranchId(ID.toCompensationId().toKey(), reversal));
+          return result.build();
+        });
     assertThat(getResult(compensation).status()).isEqualTo(Compensation.Status.REVERSED);
   }
 

@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -128,6 +129,10 @@ public final class CommittedState {
 
   public List<Effect.AcquireLease> listLeases(String resource) {
     return List.copyOf(getResource(resource).getLatest().leases().values());
+  }
+
+  public List<TimeWindow> listBlockedWindows(String resource) {
+    return List.copyOf(getResource(resource).getLatest().blockedWindows());
   }
 
   public List<String> listResources(int group) {

@@ -58,7 +58,7 @@ final class ResourceHistory {
                 yield !overflows && nextBalance >= line.minBalance();
               }
               case Effect.ExpectVersion expectation -> expectation.version() == number;
-              case Effect.ExternalCommand _ -> true;
+              case Effect.ExternalCommand _, Effect.VoidWindow _ -> true;
             };
         if (!isFeasible) {
           return null;

@@ -25,6 +25,8 @@ public final class Violations {
     VOTE_DISCIPLINE,
     /** P2: a commit stays known until its last lease is past retention. */
     RETENTION,
+    /** No lease or blocked window outlasts the compensation of its decision. */
+    COMPENSATION,
     /** P3: reads and consumers see exactly the committed effects. */
     VISIBILITY,
     /** P4: each resource's versions are a feasible serial history in timestamp order. */
