@@ -4,9 +4,12 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionEffects;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.effect.Effect;
@@ -21,7 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Books the earliest of three berths for one vessel call, or cancels the booking. */
+/**
+ * Books the earliest of three berths for one vessel call, takes such a booking over, or cancels it.
+ * It stores nothing: the call names the decision, so a later run reads back what an earlier one
+ * did.
+ */
 public final class BerthPlanner {
   private static final String HOME = "T01/quay-1";
   private static final List<String> BERTHS =
@@ -46,11 +53,41 @@ public final class BerthPlanner {
     boolean isSuccess;
     try (FencelineClient client = FencelineClient.open(Path.of(arguments[0]), 0)) {
       DecisionId id = client.createDecisionId(HOME, arguments[1]);
-      isSuccess = isCancellation ? cancelBooking(client, id) : bookBerth(client, id);
+      isSuccess = isCancellation ? cancelBooking(client, id) : planCall(client, id);
     }
     System.exit(isSuccess ? 0 : 1);
   }
 
+  private static boolean planCall(FencelineClient client, DecisionId id) {
+    DecisionEffects booking = client.lookUpEffects(id).join();
+    if (booking.lookup().outcome().isPresent()) {
+      System.out.println("Taking over the decision of an earlier run.");
+    } else if (bookBerth(client, id)) {
+      booking = client.lookUpEffects(id).join();
+    } else {
+      return false;
+    }
+    Outcome outcome = booking.lookup().outcome().orElseThrow();
+    if (booking.isCompensated() || outcome instanceof Outcome.Aborted) {
+      System.out.println("This call was cancelled. A new booking needs a new name.");
+      return false;
+    }
+    if (!(outcome instanceof Outcome.Committed)) {
+      System.out.println("REJECTED");
+      return false;
+    }
+    System.out.println(
+        "COMMITTED; the balance is " + client.readResource(ACCOUNT).join().balance());
+    // A later decision may have moved the booking, so the current leases come from a snapshot.
+    for (ReadSnapshot.HeldLease lease :
+        openBerths(client).listLeasesByHolder(id.name()).join().items()) {
+      System.out.println(
+          id.name() + " has " + formatSlot(new Slot(lease.resource(), lease.start())));
+    }
+    return true;
+  }
+
+  /** Returns whether the decision now has an outcome, which may be another planner's. */
   private static boolean bookBerth(FencelineClient client, DecisionId id) {
     List<Slot> slots = findSlots(client);
     if (slots.isEmpty()) {
@@ -81,7 +118,13 @@ public final class BerthPlanner {
       for (int count = 0; count < MAX_RETRY_COUNT && outcome instanceof Outcome.Unknown; count++) {
         outcome = decision.commit(ranking).join();
       }
-      return reportOutcome(client, outcome, ranking.stream().map(slotsByBranch::get).toList());
+      if (outcome instanceof Outcome.Rejected rejected) {
+        rejected.failures().forEach(failure -> System.out.println(failure.formatMessage()));
+      } else if (outcome instanceof Outcome.Unknown unknown) {
+        System.out.println("UNKNOWN: " + unknown.reason());
+        return false;
+      }
+      return true;
     }
   }
 
@@ -89,13 +132,14 @@ public final class BerthPlanner {
     long arrival =
         Instant.now().truncatedTo(ChronoUnit.DAYS).plus(1, ChronoUnit.DAYS).getEpochSecond();
     TimeWindow horizon = new TimeWindow(arrival, arrival + HORIZON.toSeconds());
-    List<Slot> slots = new ArrayList<>();
-    for (String berth : BERTHS) {
-      client.findFreeWindows(berth, horizon, STAY).join().stream()
-          .findFirst()
-          .ifPresent(window -> slots.add(new Slot(berth, window.start())));
-    }
-    return slots;
+    return openBerths(client).findFreeWindows(horizon, STAY).join().items().stream()
+        .map(berth -> new Slot(berth.resource(), berth.windows().get(0).start()))
+        .toList();
+  }
+
+  /** The few leases of this example fit into a snapshot's first page. */
+  private static ReadSnapshot openBerths(FencelineClient client) {
+    return client.openReadSnapshot(ResourceSelection.ofResources(BERTHS)).join();
   }
 
   private static Branch createBranch(Slot slot, String call) {
@@ -105,41 +149,17 @@ public final class BerthPlanner {
         new Effect.ExternalCommand(slot.berth(), "prepare mooring for " + call));
   }
 
-  private static boolean reportOutcome(
-      FencelineClient client, Outcome outcome, List<Slot> rankedSlots) {
-    if (outcome instanceof Outcome.Committed committed) {
-      client.awaitApplied(committed).join();
-      Slot slot = rankedSlots.get(committed.branchIndex().orElseThrow());
-      // A repeated commit returns the first outcome, even after a compensation has reversed it.
-      if (!holdsLease(client, slot, committed.decision().name())) {
-        System.out.println("This call's booking was cancelled. A new booking needs a new name.");
-        return false;
-      }
-      System.out.printf(
-          "COMMITTED in epoch %d: %s; the balance is %d%n",
-          committed.epoch(), formatSlot(slot), client.readResource(ACCOUNT).join().balance());
+  private static boolean cancelBooking(FencelineClient client, DecisionId id) {
+    // The abort keeps a planner that is still choosing from committing afterward.
+    Outcome outcome = client.abort(id).join();
+    if (outcome instanceof Outcome.Unknown unknown) {
+      System.out.println("UNKNOWN: " + unknown.reason());
+      return false;
+    }
+    if (!(outcome instanceof Outcome.Committed)) {
+      System.out.println("Nothing was booked, and nothing will be.");
       return true;
     }
-    if (outcome instanceof Outcome.Conflict conflict) {
-      System.out.println("An earlier run has booked this call: " + conflict.formatMessage());
-    } else if (outcome instanceof Outcome.Rejected rejected) {
-      System.out.println("REJECTED");
-      rejected.failures().forEach(failure -> System.out.println(failure.formatMessage()));
-    } else if (outcome instanceof Outcome.Unknown unknown) {
-      System.out.println("UNKNOWN: " + unknown.reason());
-    } else {
-      System.out.println("ABORTED");
-    }
-    return false;
-  }
-
-  private static boolean holdsLease(FencelineClient client, Slot slot, String call) {
-    TimeWindow firstSecond = new TimeWindow(slot.start(), slot.start() + 1);
-    return client.readResource(slot.berth(), firstSecond, 1).join().leases().stream()
-        .anyMatch(lease -> lease.holder().equals(call));
-  }
-
-  private static boolean cancelBooking(FencelineClient client, DecisionId id) {
     Compensation compensation = client.compensate(id).join();
     System.out.println(compensation.status());
     compensation

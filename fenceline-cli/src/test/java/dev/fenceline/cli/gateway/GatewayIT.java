@@ -30,7 +30,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The gateway, the client commands and the Python example, on 2 groups of real processes. */
+/** The gateway and the client commands, on 2 groups of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GatewayIT {
@@ -470,28 +470,6 @@ class GatewayIT {
   }
 
   @Test
-  void pythonPlannerBooksABerthAndCompensatesARefusedCommand() throws Exception {
-    assertThat(runPlanner("aurora", 0)).contains("COMMITTED", "T03/quay-1/berth-1", "EXECUTED");
-    runCommand(
-            "external",
-            "set-down",
-            "--directory",
-            root,
-            "T03/quay-2/crane-2",
-            "--reason",
-            "hydraulics")
-        .getOutput();
-
-    assertThat(runPlanner("borealis", 1))
-        .contains("T03/quay-2/berth-2", "REFUSED", "hydraulics", "REVERSED");
-    assertThat(runPlanner("borealis", 1)).contains("was cancelled").doesNotContain("borealis has");
-
-    assertThat(gateway.getJson("/v1/resources/T03/quay-2/berth-2").get("leases")).isEmpty();
-    assertThat(gateway.getJson("/v1/resources/T03/finance/carrier-1").get("balance").asLong())
-        .isEqualTo(-125_000);
-  }
-
-  @Test
   void commandLineCommitsReadsAndCompensates() throws Exception {
     Path file =
         Files.writeString(
@@ -599,27 +577,6 @@ class GatewayIT {
                     name),
                 Stream.of(arguments))
             .toArray());
-  }
-
-  private String runPlanner(String vessel, int expectedExitCode) throws Exception {
-    Process process =
-        new ProcessBuilder(
-                "python3",
-                "../examples/python/berth_planner.py",
-                "--url",
-                gateway.url(),
-                "--token-file",
-                status.get("gateway_token_file").asText(),
-                "--terminal",
-                "T03",
-                "--arrival",
-                "2030-01-31T08:00:00Z",
-                vessel)
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as(output).isEqualTo(expectedExitCode);
-    return output;
   }
 
   private static Event readEvent(Iterator<String> lines, String expectedType) {

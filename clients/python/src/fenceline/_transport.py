@@ -1,0 +1,234 @@
+"""Sends requests to a set of gateways, with retries and failover."""
+
+import random
+import ssl
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from os import PathLike
+from pathlib import Path
+from typing import Any, Self, TypeVar
+from urllib.parse import urlsplit
+
+import msgspec
+import requests
+import urllib3
+
+from fenceline.decisions import Outcome
+from fenceline.errors import FencelineError, OtherBranchCommittedError, OutcomeUnknownError
+
+Result = TypeVar("Result")
+JsonObject = dict[str, Any]
+
+MIN_RETRY_DELAY_SECONDS = 0.05
+MAX_RETRY_DELAY_SECONDS = 2.0
+MAX_CONNECT_SECONDS = 3.0
+MAX_IDLE_CONNECTIONS = 32
+RETRYABLE_PROXY_STATUSES = frozenset({408, 429, 500, 502, 503, 504})
+GATEWAY_SPECIFIC_CODES = frozenset({"TLS_FAILED", "UNAUTHENTICATED", "BAD_RESPONSE"})
+
+
+@dataclass(frozen=True)
+class Gateway:
+    """url may have a path prefix. Each coordinator's gateway has a token of its own."""
+
+    url: str
+    token: str = field(repr=False)
+
+    def __post_init__(self) -> None:
+        parts = urlsplit(self.url)
+        if parts.scheme not in ("http", "https") or not parts.hostname:
+            raise ValueError(f"url={self.url!r} must start with http:// or https:// and a host")
+        if not self.token or not all("!" <= character <= "~" for character in self.token):
+            raise ValueError("token must consist of visible ASCII characters")
+
+    @classmethod
+    def from_token_file(cls, url: str, token_file: str | PathLike[str]) -> Self:
+        return cls(url, Path(token_file).read_text().strip())
+
+
+class InconclusiveError(FencelineError):
+    """An attempt has failed after the gateway may have started to run it."""
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One request of a call."""
+
+    transport: "Transport"
+    gateway: Gateway
+    timeout_seconds: float
+
+    def get_json(self, path: str, query: Mapping[str, str | int | None]) -> JsonObject:
+        return _parse_body(self.send_request("GET", path, query=query))
+
+    def post_json(self, path: str, body: JsonObject) -> JsonObject:
+        return _parse_body(self.send_request("POST", path, body=msgspec.json.encode(body)))
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        *,
+        query: Mapping[str, str | int | None] | None = None,
+        body: bytes | None = None,
+        is_stream: bool = False,
+    ) -> requests.Response:
+        """Returns a response with status 200, and raises FencelineError for any other."""
+        try:
+            response = self.transport.session.request(
+                method,
+                self.gateway.url.rstrip("/") + path,
+                params=query,
+                data=body,
+                headers={"Content-Type": "application/json"} if body else {},
+                # As a header, the token would be replaced by an entry in .netrc.
+                auth=self._add_token,
+                timeout=(min(self.timeout_seconds, MAX_CONNECT_SECONDS), self.timeout_seconds),
+                allow_redirects=False,
+                stream=is_stream,
+                verify=self.transport.ca_file or True,
+                cert=self.transport.client_certificate,
+            )
+            if response.status_code != 200:
+                raise _create_response_error(response)
+        except requests.RequestException as error:
+            raise _create_connection_error(self.gateway, error) from error
+        return response
+
+    def _add_token(self, request: requests.PreparedRequest) -> requests.PreparedRequest:
+        request.headers["Authorization"] = f"Bearer {self.gateway.token}"
+        return request
+
+
+class Transport:
+    """Uses one gateway until a request to it fails, and then the next."""
+
+    def __init__(
+        self,
+        gateways: Sequence[Gateway],
+        timeout_seconds: float,
+        attempt_timeout_seconds: float,
+        ca_file: str | None,
+        client_certificate: tuple[str, str] | None,
+    ) -> None:
+        if not gateways:
+            raise ValueError("gateways is empty")
+        if not (timeout_seconds > 0 and 0 < attempt_timeout_seconds <= 600):
+            raise ValueError(
+                f"{timeout_seconds=} must be positive, "
+                f"and {attempt_timeout_seconds=} positive and at most 600"
+            )
+        self.ca_file = ca_file
+        self.client_certificate = client_certificate
+        self.session = requests.Session()
+        for scheme in ("http://", "https://"):
+            adapter = requests.adapters.HTTPAdapter(pool_maxsize=MAX_IDLE_CONNECTIONS)
+            self.session.mount(scheme, adapter)
+        self._gateways = list(gateways)
+        self._current_index = 0
+        self._timeout_seconds = timeout_seconds
+        self._attempt_timeout_seconds = attempt_timeout_seconds
+
+    def get_json(self, path: str, query: Mapping[str, str | int | None]) -> JsonObject:
+        return self.run_call(lambda attempt: attempt.get_json(path, query))
+
+    def run_call(
+        self, send_attempt: Callable[[Attempt], Result], *, is_deciding: bool = False
+    ) -> Result:
+        """Repeats send_attempt until it succeeds, is refused for good, or the timeout has passed.
+
+        With is_deciding, a refusal after an inconclusive attempt raises OutcomeUnknownError,
+        because it says nothing about that attempt.
+        """
+        deadline = time.monotonic() + self._timeout_seconds
+        delay_seconds = MIN_RETRY_DELAY_SECONDS
+        indexes = list(range(len(self._gateways)))
+        indexes = indexes[self._current_index :] + indexes[: self._current_index]
+        inconclusive_error: FencelineError | None = None
+        while True:
+            remaining_seconds = max(deadline - time.monotonic(), MIN_RETRY_DELAY_SECONDS)
+            index = indexes.pop(0)
+            timeout_seconds = min(remaining_seconds, self._attempt_timeout_seconds)
+            try:
+                return send_attempt(Attempt(self, self._gateways[index], timeout_seconds))
+            except OtherBranchCommittedError:
+                raise
+            except FencelineError as attempt_error:
+                error = attempt_error
+            if isinstance(error, InconclusiveError):
+                inconclusive_error = error
+            if error.is_retryable:
+                indexes.append(index)
+            elif not indexes or error.code not in GATEWAY_SPECIFIC_CODES:
+                break
+            self._current_index = indexes[0]
+            if time.monotonic() + delay_seconds >= deadline:
+                break
+            time.sleep(random.uniform(delay_seconds / 2, delay_seconds))
+            delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
+        if is_deciding and inconclusive_error:
+            later_error = "" if error is inconclusive_error else f"; then {error}"
+            raise OutcomeUnknownError(inconclusive_error.detail + later_error) from error
+        raise error
+
+    def skip_gateway(self, gateway: Gateway) -> None:
+        self._current_index = (self._gateways.index(gateway) + 1) % len(self._gateways)
+
+
+def convert_json(value: object, result_type: type[Result]) -> Result:
+    try:
+        return msgspec.convert(value, result_type, str_keys=True)
+    except msgspec.ValidationError as error:
+        raise InconclusiveError("BAD_RESPONSE", f"{result_type.__name__}: {error}") from error
+
+
+def create_problem_error(problem: JsonObject) -> FencelineError:
+    is_inconclusive = problem["code"] in ("UNAVAILABLE", "INTERNAL", "GROUP_DISTRUSTED")
+    error_type = InconclusiveError if is_inconclusive else FencelineError
+    return error_type(problem["code"], problem["detail"], problem["retryable"])
+
+
+def _find_json(response: requests.Response) -> JsonObject | None:
+    try:
+        return msgspec.json.decode(response.content, type=JsonObject)
+    except msgspec.DecodeError:
+        return None
+
+
+def _parse_body(response: requests.Response) -> JsonObject:
+    body = _find_json(response)
+    if body is None:
+        detail = f"{response.url.partition('?')[0]} did not return a JSON object"
+        # Without a length, a truncated body looks complete.
+        raise InconclusiveError("BAD_RESPONSE", detail, "Content-Length" not in response.headers)
+    return body
+
+
+def _create_response_error(response: requests.Response) -> FencelineError:
+    body = _find_json(response) or {}
+    status = response.status_code
+    if body.get("code") == "OTHER_BRANCH_COMMITTED":
+        return OtherBranchCommittedError(body["detail"], convert_json(body, Outcome))
+    if body.keys() >= {"code", "detail", "retryable"}:
+        return create_problem_error(body)
+    if status == 504 and "UNKNOWN" in (body.get("outcome"), body.get("status")):
+        reason = body.get("reason", "the groups did not answer in time")
+        return InconclusiveError("UNAVAILABLE", reason, is_retryable=True)
+    detail = f"{response.url.partition('?')[0]} answered {status} {response.reason}"
+    if status in RETRYABLE_PROXY_STATUSES:
+        return InconclusiveError("UNAVAILABLE", detail, is_retryable=True)
+    return (InconclusiveError if status >= 500 else FencelineError)("BAD_RESPONSE", detail)
+
+
+def _create_connection_error(gateway: Gateway, error: BaseException) -> FencelineError:
+    reason = getattr(error.args[0], "reason", error.args[0]) if error.args else error
+    detail = f"{gateway.url}: {reason}"
+    if isinstance(reason, urllib3.exceptions.SSLError) and any(
+        isinstance(argument, ssl.SSLCertVerificationError) for argument in reason.args
+    ):
+        return FencelineError("TLS_FAILED", detail)
+    # Its subclass NewConnectionError covers a refused connection and an unknown host.
+    if isinstance(reason, urllib3.exceptions.ConnectTimeoutError):
+        return FencelineError("UNAVAILABLE", detail, is_retryable=True)
+    return InconclusiveError("UNAVAILABLE", detail, is_retryable=True)
