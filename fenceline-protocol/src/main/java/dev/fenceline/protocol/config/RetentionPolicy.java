@@ -35,9 +35,12 @@ public record RetentionPolicy(long retentionSeconds, long granularitySeconds) {
   public long computeRetainedUntil(Verdict verdict) {
     long date = verdict.getDecision().getDate();
     DecisionOutcome outcome = verdict.getOutcome();
+    // A repeated compensation reads its original, whose commit time the verdict does not have.
+    long commitTimestamp =
+        verdict.getDecision().getIsCompensation() ? 0 : outcome.getCommitTimestamp();
     return retentionSeconds
         + (outcome.getKind() == OutcomeKind.COMMITTED
-            ? computeRetentionStart(date, verdict.getLastLeaseEnd(), outcome.getCommitTimestamp())
+            ? computeRetentionStart(date, verdict.getLastLeaseEnd(), commitTimestamp)
             : date + granularitySeconds);
   }
 
