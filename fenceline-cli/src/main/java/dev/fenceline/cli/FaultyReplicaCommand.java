@@ -3,12 +3,14 @@ package dev.fenceline.cli;
 import dev.fenceline.cli.replica.ReplicaOption;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.server.process.ReplicaProcess;
+import dev.fenceline.server.process.HostedReplica;
+import dev.fenceline.server.process.ReplicaHost;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.byzantine.FaultyReplica;
 import dev.fenceline.testkit.byzantine.MessageArchive;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -62,16 +64,16 @@ final class FaultyReplicaCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "--flood-rate must be positive");
     }
     FaultyBehavior behavior = new FaultyBehavior(behaviors, colluders, floodVotesPerSecond);
-    ProcessFile.acquire(directory, replica);
     LoggerFactory.getLogger(FaultyReplicaCommand.class)
         .warn("{} misbehaves on purpose: {}", replica, behaviors);
-    ReplicaProcess.run(
+    ReplicaHost.run(
         directory,
-        replica,
+        List.of(replica),
+        ProcessFile.createRegistry(directory),
         (environment, log, store, observer) -> {
           FaultyReplica faulty =
               new FaultyReplica(environment, log, store, observer, behavior, new MessageArchive());
-          return new ReplicaProcess.Node(faulty.getPrimary(), faulty, faulty::start);
+          return new HostedReplica.Node(faulty.getPrimary(), faulty, faulty::start);
         });
     return ExitCode.OK;
   }

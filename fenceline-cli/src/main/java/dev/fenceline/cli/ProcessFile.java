@@ -6,13 +6,18 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.server.process.ReplicaHost;
+import dev.fenceline.server.process.ReplicaHost.StopRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +28,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The pid file of a member's process. The process holds a lock on it until it ends, so a pid that
- * is read from a locked file has not been recycled.
+ * The pid file of a member's process. The process holds a lock on it while it runs the member, so a
+ * pid that is read from a locked file has not been recycled.
  */
 public final class ProcessFile {
   private static final String SUFFIX = ".pid";
@@ -33,6 +38,10 @@ public final class ProcessFile {
   private static final long OWNERSHIP_POSITION = 0;
   private static final long VALIDITY_POSITION = 1;
   private static final long LISTENING_POSITION = 2;
+
+  // Another process locks one of these to stop a replica. That needs no space on a full disk.
+  private static final long GRACEFUL_STOP_POSITION = 3;
+  private static final long FORCED_STOP_POSITION = 4;
 
   /** Closing any channel to a file releases this process's locks on it, so these stay open. */
   private static final Map<Path, FileChannel> OWNED_FILES = new HashMap<>();
@@ -55,6 +64,84 @@ public final class ProcessFile {
         .truncate(0)
         .write(StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n"));
     channel.lock(VALIDITY_POSITION, 1, false);
+  }
+
+  /** Returns the registry through which this process acquires and releases replicas. */
+  public static ReplicaHost.Registry createRegistry(ClusterDirectory directory) {
+    return new ReplicaHost.Registry() {
+      @Override
+      public void acquire(Principal replica) throws IOException {
+        ProcessFile.acquire(directory, replica);
+      }
+
+      @Override
+      public StopRequest readStopRequest(Principal replica) throws IOException {
+        return ProcessFile.readStopRequest(getPath(directory, replica));
+      }
+
+      @Override
+      public void release(Principal replica) throws IOException {
+        releaseFile(getPath(directory, replica));
+      }
+    };
+  }
+
+  /** Asks the process of {@code replica} to stop only that one. Returns false on timeout. */
+  public static synchronized boolean stopReplica(
+      ClusterDirectory directory, Principal replica, boolean isForced, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try (FileChannel channel = FileChannel.open(getPath(directory, replica), READ)) {
+      channel.lock(isForced ? FORCED_STOP_POSITION : GRACEFUL_STOP_POSITION, 1, true);
+      while (isLocked(channel, VALIDITY_POSITION, true)) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          return false;
+        }
+        Thread.sleep(10);
+      }
+      return true;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns whether a process acquired {@code replica} after {@code time}, and has released it. */
+  public static synchronized boolean isReleasedSince(
+      ClusterDirectory directory, Principal replica, Instant time) {
+    Path file = getPath(directory, replica);
+    if (file.toFile().lastModified() < time.toEpochMilli() || file.toFile().length() == 0) {
+      return false;
+    }
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      return !isLocked(channel, OWNERSHIP_POSITION, true);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static synchronized StopRequest readStopRequest(Path file) throws IOException {
+    FileChannel channel = Objects.requireNonNull(OWNED_FILES.get(file));
+    if (isLocked(channel, FORCED_STOP_POSITION, false)) {
+      return StopRequest.FORCED;
+    }
+    return isLocked(channel, GRACEFUL_STOP_POSITION, false)
+        ? StopRequest.GRACEFUL
+        : StopRequest.NONE;
+  }
+
+  private static synchronized void releaseFile(Path file) throws IOException {
+    FileChannel channel = OWNED_FILES.remove(file);
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  /** Returns whether a lock of another process keeps this one from locking {@code position}. */
+  private static boolean isLocked(FileChannel channel, long position, boolean isShared)
+      throws IOException {
+    try (FileLock lock = channel.tryLock(position, 1, isShared)) {
+      return lock == null;
+    }
   }
 
   /** Keeps {@code principal} from starting until the result is closed. Fails if it is running. */
@@ -88,7 +175,7 @@ public final class ProcessFile {
       return LISTENING_FILES.contains(file);
     }
     try (FileChannel channel = FileChannel.open(file, READ)) {
-      return channel.tryLock(LISTENING_POSITION, 1, true) == null;
+      return isLocked(channel, LISTENING_POSITION, true);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -102,7 +189,7 @@ public final class ProcessFile {
       return Optional.of(ProcessHandle.current());
     }
     try (FileChannel channel = FileChannel.open(file, READ)) {
-      if (channel.tryLock(VALIDITY_POSITION, 1, true) != null) {
+      if (!isLocked(channel, VALIDITY_POSITION, true)) {
         return Optional.empty();
       }
       String pid = Files.readString(file).strip();

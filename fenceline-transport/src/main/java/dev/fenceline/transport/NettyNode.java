@@ -233,6 +233,14 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
   }
 
   /**
+   * Runs no further callback, and drops every frame sent from now on. Any thread may call it. The
+   * sockets stay open until {@link #close}.
+   */
+  public void abort() {
+    context.loop.abort();
+  }
+
+  /**
    * Runs the tasks submitted so far, flushes, closes every socket and ends the thread. Off the
    * loop, it waits for that.
    */

@@ -48,9 +48,9 @@ final class NodeContext {
 
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final Executor HANDSHAKE_EXECUTOR =
-      createExecutor(
+      createSharedExecutor(
           "fenceline-handshake", Math.min(4, Runtime.getRuntime().availableProcessors()));
-  private static final Executor FILE_EXECUTOR = createExecutor("fenceline-files", 4);
+  private static final Executor FILE_EXECUTOR = createSharedExecutor("fenceline-files", 4);
   private static final HostResolver RESOLVER = HostResolver.createSystemResolver();
 
   final Principal principal;
@@ -95,7 +95,9 @@ final class NodeContext {
   }
 
   void enableWorker(FramePreparer preparer) {
-    worker = new InputQueue.Worker(createExecutor("frame-worker", 1), preparer);
+    worker =
+        new InputQueue.Worker(
+            createExecutor("frame-worker", 1, Thread.currentThread().getThreadGroup()), preparer);
   }
 
   void stop() {
@@ -255,7 +257,16 @@ final class NodeContext {
     }
   }
 
-  private static Executor createExecutor(String name, int threadCount) {
+  /** Its threads serve every node of the JVM, so they stay out of one node's thread group. */
+  private static Executor createSharedExecutor(String name, int threadCount) {
+    ThreadGroup group = Thread.currentThread().getThreadGroup();
+    while (group.getParent() != null) {
+      group = group.getParent();
+    }
+    return createExecutor(name, threadCount, group);
+  }
+
+  private static Executor createExecutor(String name, int threadCount, ThreadGroup group) {
     var executor =
         new ThreadPoolExecutor(
             threadCount,
@@ -263,7 +274,7 @@ final class NodeContext {
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, true));
+            new DefaultThreadFactory(name, true, Thread.NORM_PRIORITY, group));
     executor.allowCoreThreadTimeOut(true);
     return executor;
   }

@@ -113,6 +113,11 @@ final class NodeLoop implements Scheduler {
     isStopped = true;
   }
 
+  /** Like {@link #stop}, without the flush. Any thread may call it. */
+  void abort() {
+    isStopped = true;
+  }
+
   boolean isStopped() {
     return isStopped;
   }

@@ -238,7 +238,7 @@ final class Session extends ByteToMessageDecoder {
   }
 
   private boolean enqueueFrame(Frame frame, boolean isDeferred) {
-    if (isClosed || queuedBytes >= MAX_QUEUED_BYTES) {
+    if (isClosed || loop.isStopped() || queuedBytes >= MAX_QUEUED_BYTES) {
       return false;
     }
     if (FrameLimits.isOversized(frame)) {

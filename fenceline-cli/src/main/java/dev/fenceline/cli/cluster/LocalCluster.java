@@ -13,15 +13,18 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +43,9 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterMonitor monitor;
   private final boolean isDetached;
   private final Map<Principal, Process> children = new ConcurrentHashMap<>();
+
+  /** The launch time of each child that runs several replicas, any of which can leave it. */
+  private final Map<Process, Instant> sharedLaunchTimes = new ConcurrentHashMap<>();
 
   /** The processes that it starts end with {@link #close}, or when this JVM exits. */
   public LocalCluster(ClusterDirectory directory) {
@@ -139,6 +145,28 @@ public final class LocalCluster implements AutoCloseable {
     waitUntilReady(members, member -> true, DEFAULT_START_TIMEOUT);
   }
 
+  /**
+   * Starts those of {@code members} that are not running, without waiting, and returns the number
+   * of new processes. Up to {@code replicasPerProcess} replicas of different groups share one.
+   */
+  public int startProcesses(List<Principal> members, int replicasPerProcess) throws IOException {
+    List<List<Principal>> processes =
+        ProcessLayout.assignProcesses(
+            members.stream().filter(member -> getProcess(member).isEmpty()).toList(),
+            replicasPerProcess);
+    for (List<Principal> processMembers : processes) {
+      if (processMembers.size() == 1) {
+        startMember(processMembers.getFirst());
+      } else {
+        Instant launchTime = Instant.now();
+        Process child = launcher.startSharedProcess(processMembers);
+        sharedLaunchTimes.put(child, launchTime);
+        processMembers.forEach(replica -> children.put(replica, child));
+      }
+    }
+    return processes.size();
+  }
+
   /** Starts {@code member} unless it is running, without waiting. Returns whether it did. */
   public boolean startMember(Principal member) throws IOException {
     return startMember(member, launcher.getArguments(member));
@@ -166,7 +194,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL to all of {@code members} first, and then waits for their exits. */
   public void kill(List<Principal> members) throws InterruptedException {
-    endProcesses(members, Duration.ZERO);
+    endMembers(members, Duration.ZERO);
   }
 
   /** Sends SIGTERM, on which a leader hands over, and waits for the exit. */
@@ -178,17 +206,29 @@ public final class LocalCluster implements AutoCloseable {
     stop(listStoppableMembers());
   }
 
-  /** Sends SIGTERM, and SIGKILL to any process that remains after 20 seconds. */
+  /**
+   * Sends SIGTERM, and SIGKILL to any process that remains after 20 seconds. A process that also
+   * runs other replicas gets no signal, and stops only those among {@code members}.
+   */
   public void stop(List<Principal> members) throws InterruptedException {
-    endProcesses(members, STOP_TIMEOUT);
+    endMembers(members, STOP_TIMEOUT);
   }
 
   /** Returns the running process of {@code member}, whoever started it. */
   public Optional<ProcessHandle> getProcess(Principal member) {
     Process child = children.get(member);
-    return child != null && child.isAlive()
+    return child != null && child.isAlive() && !hasLeft(member, child)
         ? Optional.of(child.toHandle())
         : ProcessFile.findProcess(directory, member);
+  }
+
+  /** Returns the members outside {@code members} that share a process with one of them. */
+  public List<Principal> listNeighbors(List<Principal> members) {
+    List<ProcessHandle> processes = listProcesses(members);
+    return listStoppableMembers().stream()
+        .filter(member -> !members.contains(member))
+        .filter(member -> getProcess(member).filter(processes::contains).isPresent())
+        .toList();
   }
 
   /** Returns a report for each replica, ordered by group and index. */
@@ -269,6 +309,29 @@ public final class LocalCluster implements AutoCloseable {
         .toList();
   }
 
+  private boolean hasLeft(Principal member, Process child) {
+    Instant launchTime = sharedLaunchTimes.get(child);
+    return launchTime != null && ProcessFile.isReleasedSince(directory, member, launchTime);
+  }
+
+  private void endMembers(List<Principal> members, Duration gracePeriod)
+      throws InterruptedException {
+    List<ProcessHandle> continuing = listProcesses(listNeighbors(members));
+    Map<Boolean, List<Principal>> byContinuation =
+        members.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    member -> getProcess(member).filter(continuing::contains).isPresent()));
+    endProcesses(Objects.requireNonNull(byContinuation.get(false)), gracePeriod);
+    for (Principal replica : Objects.requireNonNull(byContinuation.get(true))) {
+      if (!ProcessFile.stopReplica(directory, replica, gracePeriod.isZero(), STOP_TIMEOUT)) {
+        throw new IllegalStateException(
+            "%s has not stopped within %d s. To kill its process, stop it together with %s."
+                .formatted(replica, STOP_TIMEOUT.toSeconds(), listNeighbors(List.of(replica))));
+      }
+    }
+  }
+
   private void endProcesses(List<Principal> members, Duration gracePeriod)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + gracePeriod.toNanos();
@@ -285,12 +348,19 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private List<ProcessHandle> listProcesses(List<Principal> members) {
-    return members.stream().flatMap(member -> getProcess(member).stream()).toList();
+  List<ProcessHandle> listProcesses(List<Principal> members) {
+    return members.stream().flatMap(member -> getProcess(member).stream()).distinct().toList();
   }
 
   private String describeLog(Principal member) throws IOException {
-    Path file = directory.getLogFile(member);
+    Process child = children.get(member);
+    String description = describeFile(directory.getLogFile(member));
+    return child != null && sharedLaunchTimes.containsKey(child) && !child.isAlive()
+        ? description + "\n" + describeFile(launcher.getSharedLogFile())
+        : description;
+  }
+
+  private static String describeFile(Path file) throws IOException {
     if (!Files.exists(file)) {
       return "It has no log.";
     }

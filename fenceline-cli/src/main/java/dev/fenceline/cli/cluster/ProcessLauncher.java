@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Starts a member through bin/fenceline, with this JVM's JDK and jars. */
@@ -59,7 +60,26 @@ final class ProcessLauncher {
     addedJvmOptions.add(option);
   }
 
+  /** Returns the file for what a process of several replicas logs outside of any of them. */
+  Path getSharedLogFile() {
+    return directory.getLogRoot().resolve("replicas.log");
+  }
+
   Process startProcess(Principal member, List<String> arguments) throws IOException {
+    return startProcess(member, arguments, directory.getLogFile(member));
+  }
+
+  Process startSharedProcess(List<Principal> replicas) throws IOException {
+    String names = replicas.stream().map(Principal::toString).collect(Collectors.joining(","));
+    String root = directory.getRoot().toString();
+    return startProcess(
+        replicas.getFirst(),
+        List.of("replica", "--directory", root, "--members", names, "--log-files"),
+        getSharedLogFile());
+  }
+
+  private Process startProcess(Principal member, List<String> arguments, Path logFile)
+      throws IOException {
     List<String> command = new ArrayList<>();
     if (isDetached) {
       command.add("setsid");
@@ -73,7 +93,7 @@ final class ProcessLauncher {
         new ProcessBuilder(command)
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(directory.getLogFile(member).toFile()));
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
     builder
         .environment()
         .put(DirectoryOption.DATA_ROOT_VARIABLE, directory.getDataRoot().toString());

@@ -7,11 +7,14 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -46,8 +49,20 @@ final class StartCommand implements Callable<Integer> {
       description = "How long to wait. Default: ${DEFAULT-VALUE}.")
   long timeoutSeconds = LocalCluster.DEFAULT_START_TIMEOUT.toSeconds();
 
+  @Option(
+      names = "--replicas-per-process",
+      paramLabel = "N",
+      description =
+          "The most replicas, all of different groups, in one process. Default: "
+              + ProcessLayout.DEFAULT_REPLICAS_PER_PROCESS
+              + " with a host's bundle, and 1 in a loopback cluster.")
+  @Nullable Integer replicasPerProcess;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (replicasPerProcess != null && replicasPerProcess < 1) {
+      throw new ParameterException(spec.commandLine(), "--replicas-per-process must be positive");
+    }
     ClusterDirectory directory = directoryOption.open();
     try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
       List<Principal> members =
@@ -59,15 +74,12 @@ final class StartCommand implements Callable<Integer> {
         return 0;
       }
       prepareData(directory, members);
-      int startedCount = 0;
-      for (Principal member : members) {
-        startedCount += cluster.startMember(member) ? 1 : 0;
-      }
+      int processCount = cluster.startProcesses(members, getReplicasPerProcess(directory));
       spec.commandLine()
           .getErr()
           .printf(
-              "Started %d of %d processes; waiting until they are ready. Logs are in %s.%n",
-              startedCount, members.size(), directory.getLogRoot());
+              "Started %d processes; waiting until %d members are ready. Logs are in %s.%n",
+              processCount, members.size(), directory.getLogRoot());
       List<Principal> running =
           cluster.listMembers().stream()
               .filter(member -> cluster.getProcess(member).isPresent())
@@ -82,6 +94,13 @@ final class StartCommand implements Callable<Integer> {
       new StatusPrinter(cluster).printStatus(spec.commandLine().getOut(), selection.isJson);
     }
     return 0;
+  }
+
+  /** A bundle lacks the operator's key. The processes of a loopback cluster stand for hosts. */
+  private int getReplicasPerProcess(ClusterDirectory directory) {
+    return Objects.requireNonNullElse(
+        replicasPerProcess,
+        directory.hasKeys(Principal.OPERATOR) ? 1 : ProcessLayout.DEFAULT_REPLICAS_PER_PROCESS);
   }
 
   private void prepareData(ClusterDirectory directory, List<Principal> members) throws IOException {

@@ -4,6 +4,7 @@ import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Principal;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -18,7 +19,10 @@ final class StopCommand implements Callable<Integer> {
   @Mixin DirectoryOption directoryOption;
   @Mixin MemberSelection selection;
 
-  @Option(names = "--force", description = "Send SIGKILL instead.")
+  @Option(
+      names = "--force",
+      description =
+          "Send SIGKILL instead. In a process with other replicas, stop without a handover or a flush.")
   boolean isForced;
 
   @Override
@@ -28,6 +32,8 @@ final class StopCommand implements Callable<Integer> {
           selection.selectMembers(cluster, cluster.listStoppableMembers()).stream()
               .filter(member -> cluster.getProcess(member).isPresent())
               .toList();
+      List<Principal> neighbors = cluster.listNeighbors(running);
+      int processCount = cluster.listProcesses(running).size();
       if (isForced) {
         cluster.kill(running);
       } else {
@@ -38,10 +44,18 @@ final class StopCommand implements Callable<Integer> {
       } else {
         spec.commandLine()
             .getOut()
-            .printf(
-                "Stopped %d %s.%n", running.size(), running.size() == 1 ? "process" : "processes");
+            .println(
+                neighbors.isEmpty()
+                    ? "Stopped %d %s."
+                        .formatted(processCount, processCount == 1 ? "process" : "processes")
+                    : "Stopped %s. Still running in the shared process: %s."
+                        .formatted(joinNames(running), joinNames(neighbors)));
       }
     }
     return 0;
+  }
+
+  private static String joinNames(List<Principal> members) {
+    return members.stream().map(Principal::toString).collect(Collectors.joining(", "));
   }
 }

@@ -154,9 +154,11 @@ final class ThreadStressIT {
             directory.getDataDirectory(principal),
             node.getEnvironment(),
             true,
+            Runtime.getRuntime().maxMemory(),
             failure::completeExceptionally);
     ExecutorService executionThread = Executors.newSingleThreadExecutor(createThreadFactory());
-    List.of(storage, executionThread, node).forEach(resources::push);
+    List.<AutoCloseable>of(storage, storage.store()::flushCheckpoints, executionThread, node)
+        .forEach(resources::push);
     Replica replica =
         node.start(
             environment -> {

@@ -18,12 +18,35 @@ public record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateSto
   /** With a spare core, the sync thread pays for its wake-ups at a lower load. */
   private static final int MULTICORE_INLINE_SYNC_DIVISOR = 2;
 
+  /** {@code heapBytes} is this replica's share of the heap. */
   public static ReplicaStorage open(
-      Path path, Environment environment, boolean hasSpareCore, Consumer<Throwable> onFailure)
+      Path path,
+      Environment environment,
+      boolean hasSpareCore,
+      long heapBytes,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    DataDirectory directory =
+        DataDirectory.open(
+            path, environment.config().clusterId(), environment.keyring().getPrincipal());
+    try {
+      return openFiles(directory, environment, hasSpareCore, heapBytes, onFailure);
+    } catch (IOException | RuntimeException exception) {
+      try (directory) {
+        throw exception;
+      }
+    }
+  }
+
+  private static ReplicaStorage openFiles(
+      DataDirectory directory,
+      Environment environment,
+      boolean hasSpareCore,
+      long heapBytes,
+      Consumer<Throwable> onFailure)
       throws IOException {
     ClusterConfig config = environment.config();
     Principal replica = environment.keyring().getPrincipal();
-    DataDirectory directory = DataDirectory.open(path, config.clusterId(), replica);
     directory.recordProtocolVersion(config.getProtocolVersion());
     environment
         .membership()
@@ -47,19 +70,27 @@ public record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateSto
             config.getSetting(Setting.MIN_FREE_DISK_BYTES),
             (replica.index() + 1.0) / Quorums.GROUP_SIZE,
             (int) config.getSetting(Setting.STATE_THREAD_NICE),
-            Runtime.getRuntime().maxMemory());
-    return new ReplicaStorage(
-        directory,
-        FileLog.open(directory, logOptions, environment.scheduler()::execute, onFailure),
-        RocksStateStore.open(directory, storeOptions, environment.scheduler()::execute, onFailure));
+            heapBytes);
+    FileLog log = FileLog.open(directory, logOptions, environment.scheduler()::execute, onFailure);
+    try {
+      return new ReplicaStorage(
+          directory,
+          log,
+          RocksStateStore.open(
+              directory, storeOptions, environment.scheduler()::execute, onFailure));
+    } catch (IOException | RuntimeException exception) {
+      try (log) {
+        throw exception;
+      }
+    }
   }
 
-  /** Flushes the state first, so that the next start has little to execute again. */
+  /** Leaves the files as a crash would, unless the caller has flushed the checkpoints. */
   @Override
   public void close() throws IOException {
-    store.flushCheckpoints();
-    store.close();
-    log.close();
-    directory.close();
+    try (directory;
+        log) {
+      store.close();
+    }
   }
 }

@@ -21,29 +21,29 @@ import dev.fenceline.server.replica.ReplicaObserver;
 import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.server.storage.StateStore;
-import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs one replica as this JVM's only job. SIGTERM hands over the leadership and exits with 0. Any
- * failure halts the JVM with 1, because a restart recovers from disk and memory may be
- * inconsistent.
- */
-public final class ReplicaProcess {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaProcess.class);
+/** One replica of a {@link ReplicaHost}, with its own event loop, storage and ports. */
+public final class HostedReplica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplica.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -87,57 +87,41 @@ public final class ReplicaProcess {
     }
   }
 
-  private final NettyNode network;
-  private final ReplicaStorage storage;
-  private final Replica replica;
-  private final MemorySegment keyMemory;
-  private final ExecutorService executionThread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("execution").daemon().factory());
+  private final Consumer<Throwable> failureListener;
+  private final AtomicBoolean hasFailed = new AtomicBoolean();
+  private final Semaphore wakeUps = new Semaphore(0);
 
-  private ReplicaProcess(
-      NettyNode network, ReplicaStorage storage, Replica replica, MemorySegment keyMemory) {
-    this.keyMemory = keyMemory;
-    this.network = network;
-    this.storage = storage;
-    this.replica = replica;
-  }
+  /** What {@link #close} closes, in that order. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
-  /** Throws if the replica cannot start. Otherwise it never returns. */
-  public static void run(ClusterDirectory directory, Principal principal)
-      throws IOException, InterruptedException {
-    run(
-        directory,
-        principal,
-        (environment, log, store, observer) -> {
-          Replica replica = new Replica(environment, log, store, observer);
-          return new Node(replica, replica, replica::start);
-        });
-  }
+  private volatile @Nullable NettyNode activeNetwork;
+  private @Nullable Running running;
 
-  /** Like {@link #run(ClusterDirectory, Principal)}, with the node that {@code factory} creates. */
-  public static void run(ClusterDirectory directory, Principal principal, NodeFactory factory)
-      throws IOException, InterruptedException {
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    // A start leads no epoch, and its files tolerate a crash at any point.
-    AtomicReference<Runnable> stopAction = new AtomicReference<>(ReplicaProcess::exitNormally);
-    Thread shutdownHook =
-        new Thread(() -> Objects.requireNonNull(stopAction.get()).run(), "shutdown");
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
-    try {
-      stopAction.set(startProcess(directory, principal, factory)::stopGracefully);
-      new CountDownLatch(1).await();
-    } finally {
-      // The hook would replace the exit code of a failed start.
-      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  private record Running(NettyNode network, ReplicaStorage storage, Replica replica) {
+    CompletableFuture<ReplicaStatus> requestStatus() {
+      return CompletableFuture.supplyAsync(() -> replica.getStatus(false), network::execute);
     }
   }
 
-  private static ReplicaProcess startProcess(
-      ClusterDirectory directory, Principal principal, NodeFactory factory)
-      throws IOException, InterruptedException {
+  /** {@code failureListener} receives the first failure, on the thread that has it. */
+  HostedReplica(Consumer<Throwable> failureListener) {
+    this.failureListener = failureListener;
+  }
+
+  /** The {@link NodeFactory} of a correct replica. */
+  public static Node createHonestNode(
+      Environment environment, WriteAheadLog log, StateStore store, ReplicaObserver observer) {
+    Replica replica = new Replica(environment, log, store, observer);
+    return new Node(replica, replica, replica::start);
+  }
+
+  /** Call {@link #close} afterwards on the same thread, also if this throws. */
+  void start(ClusterDirectory directory, Principal principal, NodeFactory factory, long heapBytes)
+      throws IOException {
     NettyNode network = new NettyNode(directory, principal);
-    network.setFailureHandler(ReplicaProcess::haltProcess);
-    network.addRetirementHandler(ReplicaProcess::haltProcess);
+    activeNetwork = network;
+    network.setFailureHandler(this::abort);
+    network.addRetirementHandler(this::abort);
     // With a core or less, a second thread only adds wake-ups: journal/replica-runtime.md.
     boolean hasSpareCore =
         Runtime.getRuntime().availableProcessors()
@@ -147,7 +131,9 @@ public final class ReplicaProcess {
             directory.getDataDirectory(principal),
             network.getEnvironment(),
             hasSpareCore,
-            ReplicaProcess::haltProcess);
+            heapBytes,
+            this::abort);
+    resources.push(storage);
     RetiredDirectories.checkNotRetired(storage.directory().getPath());
     if (!storage.log().mayHaveLostRecords()) {
       RestartMarker.checkNotSuperseded(
@@ -155,36 +141,38 @@ public final class ReplicaProcess {
     }
     // The state may need changes that this host has lost, or a key may have been retired meanwhile.
     network.fetchChanges();
+    if (hasFailed()) {
+      return;
+    }
     watchRestores(network, storage, principal.group());
     ReplicaMetrics metrics =
         new ReplicaMetrics(network.getEnvironment().membership(), principal, storage);
     MemorySegment keyMemory = ServerJvm.allocateSecretPage();
-    ReplicaProcess process =
-        new ReplicaProcess(
-            network,
-            storage,
-            startReplica(network, storage, metrics, factory, keyMemory, hasSpareCore),
-            keyMemory);
+    resources.push(() -> keyMemory.fill((byte) 0));
+    Replica replica = startReplica(network, storage, metrics, factory, keyMemory, hasSpareCore);
+    running = new Running(network, storage, replica);
     if (hasSpareCore) {
+      ExecutorService executionThread =
+          Executors.newSingleThreadExecutor(
+              Thread.ofPlatform().name("execution").daemon().factory());
+      resources.push(executionThread);
       network.execute(
-          () ->
-              process.replica.enableBackgroundExecution(
-                  process.executionThread, MIN_BACKGROUND_REQUESTS));
+          () -> replica.enableBackgroundExecution(executionThread, MIN_BACKGROUND_REQUESTS));
     }
     network.listen();
     ClusterConfig.Member member = directory.getConfig().getMember(principal);
     LOGGER.info("{} listens on port {}", principal, member.port());
     if (member.metricsPort() != 0) {
-      MonitoringServer.start(
-          NettyNode.getListenAddress(member.host(), member.metricsPort()),
-          process::requestStatus,
-          metrics);
+      resources.push(
+          MonitoringServer.start(
+              NettyNode.getListenAddress(member.host(), member.metricsPort()),
+              running::requestStatus,
+              metrics));
     }
-    return process;
   }
 
-  /** Halts as soon as the membership log has a restore that supersedes the data directory. */
-  private static void watchRestores(NettyNode network, ReplicaStorage storage, int group) {
+  /** Fails as soon as the membership log has a restore that supersedes the data directory. */
+  private void watchRestores(NettyNode network, ReplicaStorage storage, int group) {
     Membership membership = network.getEnvironment().membership();
     AtomicLong checkedEpoch = new AtomicLong();
     Runnable check =
@@ -195,7 +183,7 @@ public final class ReplicaProcess {
               RestartMarker.checkNotSuperseded(storage.directory(), epoch);
             }
           } catch (IOException | ConfigException exception) {
-            haltProcess(exception);
+            abort(exception);
           }
         };
     // Each task follows the one that saves the change, so that the host remembers it.
@@ -237,47 +225,73 @@ public final class ReplicaProcess {
     return started.join();
   }
 
-  private CompletableFuture<ReplicaStatus> requestStatus() {
-    return CompletableFuture.supplyAsync(() -> replica.getStatus(false), network::execute);
-  }
-
-  private void stopGracefully() {
-    try {
-      handOverLeadership();
-      network.close();
-      keyMemory.fill((byte) 0);
-      executionThread.close();
-      storage.close();
-      exitNormally();
-    } catch (IOException | InterruptedException exception) {
-      haltProcess(exception);
+  /** Ends all callbacks and output at once. Any thread may call it. */
+  void abort(Throwable failure) {
+    NettyNode network = activeNetwork;
+    if (network != null) {
+      network.abort();
     }
-  }
-
-  private static void exitNormally() {
-    LOGGER.info("stopped");
-    Runtime.getRuntime().halt(0);
-  }
-
-  private void handOverLeadership() throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
-    network.execute(replica::startHandover);
-    while (requestStatus().join().getIsLeader() && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(HANDOVER_POLL_INTERVAL);
-    }
-  }
-
-  private static void haltProcess(Throwable failure) {
-    try {
-      if (failure instanceof StorageException) {
-        LOGGER.error("stopping after a storage failure: {}", failure.getMessage());
-      } else if (failure instanceof ConfigException) {
-        LOGGER.error("stopping: {}", failure.getMessage());
-      } else {
-        LOGGER.error("stopping after an internal error", failure);
+    if (!hasFailed.getAndSet(true)) {
+      try {
+        failureListener.accept(failure);
+      } finally {
+        wakeUp();
       }
-    } finally {
-      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  boolean hasFailed() {
+    return hasFailed.get();
+  }
+
+  void wakeUp() {
+    wakeUps.release();
+  }
+
+  /** Returns after a failure, a call of {@link #wakeUp} or {@code timeout}. */
+  void awaitWakeUp(Duration timeout) throws InterruptedException {
+    var _ = wakeUps.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Hands over the leadership and flushes the state, so that the next start executes little. */
+  void stopGracefully() throws InterruptedException {
+    Running stopping = Objects.requireNonNull(running);
+    handOverLeadership(stopping);
+    stopping.network.close();
+    if (!hasFailed()) {
+      stopping.storage.store().flushCheckpoints();
+    }
+  }
+
+  /** Releases the ports, the threads and the files, which stay as a crash would leave them. */
+  void close() {
+    NettyNode network = activeNetwork;
+    if (network != null) {
+      network.abort();
+      resources.push(network);
+    }
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception exception) {
+        abort(exception);
+      }
+    }
+    activeNetwork = null;
+    running = null;
+  }
+
+  private void handOverLeadership(Running leader) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    leader.network.execute(leader.replica::startHandover);
+    // An aborted replica answers no status request.
+    while (System.nanoTime() - deadlineNanos < 0
+        && leader
+            .requestStatus()
+            .thenApply(ReplicaStatus::getIsLeader)
+            .completeOnTimeout(false, HANDOVER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+            .join()) {
+      Thread.sleep(HANDOVER_POLL_INTERVAL);
     }
   }
 }

@@ -1,0 +1,148 @@
+package dev.fenceline.cli.cluster;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two groups on seven hosts, so that each host's process has a replica of both. */
+class SharedProcessIT {
+  private static final List<String> HOSTS =
+      IntStream.rangeClosed(11, 17).mapToObj(index -> "127.0.0." + index).toList();
+
+  @TempDir Path root;
+  private Path bundle;
+  private ClusterDirectory directory;
+  private Principal first;
+  private Principal second;
+
+  @BeforeEach
+  void initializeCluster() throws IOException {
+    List<String> lines = Stream.concat(HOSTS.stream(), Stream.of("127.0.0.18 ledger")).toList();
+    runClusterCommand(
+            "init",
+            root,
+            "--groups=2",
+            "--terminals=1",
+            "--coordinators=1",
+            "--base-port=" + FreePorts.findRange(6),
+            "--hosts=" + Files.write(root.resolve("hosts.txt"), lines))
+        .getOutput();
+    bundle = getBundle(HOSTS.getFirst());
+    directory = ClusterDirectory.open(bundle);
+    List<Principal> replicas =
+        directory.getConfig().getPrincipals(Principal.Role.REPLICA).stream()
+            .filter(directory::hasKeys)
+            .toList();
+    assertThat(replicas).hasSize(2);
+    first = replicas.getFirst();
+    second = replicas.getLast();
+  }
+
+  @AfterEach
+  void stopHosts() {
+    HOSTS.forEach(host -> runClusterCommand("stop", getBundle(host), "--force").getOutput());
+  }
+
+  @Test
+  void stopsAndRestartsOneReplicaBesideItsNeighbor() throws Exception {
+    startHosts();
+    String pid = readReplica(first).get("pid").asText();
+    assertThat(readReplica(second).get("pid").asText()).isEqualTo(pid);
+    assertThat(Files.readString(Path.of("/proc", pid, "cmdline")))
+        .contains("-Xms1280m", "-Xmx1536m", "-Xmn448m");
+    assertThat(directory.getLogFile(first))
+        .content()
+        .contains(first + " listens on")
+        .doesNotContain(second + " listens on");
+
+    assertThat(runClusterCommand("stop", bundle, "--only=" + first).getOutput())
+        .contains("Stopped " + first + ". Still running in the shared process: " + second + ".");
+    assertOnlySecondRuns(pid);
+
+    runClusterCommand("start", bundle, "--wait-active").getOutput();
+    assertThat(readReplica(first).get("pid").asText()).isNotEqualTo(pid);
+    assertThat(readReplica(second).get("pid").asText()).isEqualTo(pid);
+    assertThat(runClusterCommand("stop", bundle).getOutput()).contains("Stopped 2 processes");
+
+    pid = runClusterCommand("start", bundle, "--json").parseOutput().at("/replicas/1/pid").asText();
+    runClusterCommand("start", bundle, "--wait-active").getOutput();
+    runClusterCommand("stop", bundle, "--force", "--only=" + first).getOutput();
+    assertOnlySecondRuns(pid);
+    runClusterCommand("start", bundle, "--wait-active").getOutput();
+  }
+
+  @Test
+  void startsAReplicaWhoseNeighborCannotStart() throws Exception {
+    var member = directory.getConfig().getMember(first);
+    try (var _ = new ServerSocket(member.port(), 1, InetAddress.getByName(member.host()))) {
+      CommandResult result = runClusterCommand("start", bundle);
+
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.errors()).contains(first + " is not running", "cannot listen on");
+    }
+    assertThat(runClusterCommand("start", bundle).errors()).contains("Started 1 process");
+    assertThat(runClusterCommand("stop", bundle).getOutput()).contains("Stopped 2 processes");
+  }
+
+  @Test
+  void startsSeparateProcessesOnRequest() {
+    JsonNode status =
+        runClusterCommand("start", bundle, "--replicas-per-process=1", "--json").parseOutput();
+
+    assertThat(status.get("replicas").findValuesAsText("pid")).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesTwoReplicasOfOneGroup() {
+    CommandResult result =
+        runCommand("replica", "--directory", root, "--members=replica-1-0,replica-1-4");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errors()).contains("two replicas of group 1");
+  }
+
+  private void startHosts() {
+    HOSTS.parallelStream().forEach(host -> runClusterCommand("start", getBundle(host)).getOutput());
+    HOSTS.forEach(host -> runClusterCommand("start", getBundle(host), "--wait-active").getOutput());
+  }
+
+  private void assertOnlySecondRuns(String pid) {
+    assertThat(readReplica(first).get("state").asText()).isEqualTo("DOWN");
+    assertThat(readReplica(first).get("pid").isNull()).isTrue();
+    assertThat(readReplica(second).get("state").asText()).isEqualTo("ACTIVE");
+    assertThat(readReplica(second).get("pid").asText()).isEqualTo(pid);
+  }
+
+  private JsonNode readReplica(Principal replica) {
+    return runClusterCommand("status", bundle, "--json")
+        .parseOutput()
+        .at("/replicas/" + replica.group());
+  }
+
+  private Path getBundle(String host) {
+    return ClusterDirectory.getBundleRoot(root).resolve(host);
+  }
+
+  private static CommandResult runClusterCommand(String command, Path path, String... options) {
+    List<Object> arguments = new ArrayList<>(List.of("cluster", command, "--directory", path));
+    arguments.addAll(List.of(options));
+    return runCommand(arguments.toArray());
+  }
+}
