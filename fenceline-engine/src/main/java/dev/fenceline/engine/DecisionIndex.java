@@ -337,8 +337,7 @@ final class DecisionIndex {
 
   void captureChanges(Checkpoint checkpoint) {
     if (rules.retainsCommitsByLeaseEnd()) {
-
-      namedRows.sweepRows();
+      namedRows.prepareCheckpoint();
     }
     rows.captureChanges(checkpoint);
   }

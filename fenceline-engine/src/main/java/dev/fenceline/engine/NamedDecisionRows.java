@@ -8,13 +8,13 @@ import dev.fenceline.protocol.wire.DecidedDate;
 import dev.fenceline.protocol.wire.DecisionSweepState;
 import dev.fenceline.protocol.wire.NamedDecisionRow;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +31,6 @@ final class NamedDecisionRows {
   /** Above 1, so that the sweep overtakes any rate of new rows. */
   private static final int SWEPT_ROWS_PER_NEW_ROW = 2;
 
-  /** A commit reads its row several times, with the rows of about 12 others in between. */
-  private static final int CACHED_ROW_COUNT = 64;
-
   /** Matches no date, and is always expired. */
   private static final NamedDecisionRow NO_ROW =
       NamedDecisionRow.newBuilder()
@@ -44,13 +41,15 @@ final class NamedDecisionRows {
 
   private final WriteBuffer rows;
   private final Retention retention;
-  private final Object2ObjectLinkedOpenHashMap<RowKey, NamedDecisionRow> cachedRows =
-      new Object2ObjectLinkedOpenHashMap<>();
+  private final DecisionRowCache cache;
   private final DecisionSweepState.Builder sweep;
   private int newRowCount;
+  private @Nullable RowKey lastDecisionId;
+  private @Nullable RowKey lastPrimaryKey;
 
   NamedDecisionRows(WriteBuffer rows, Retention retention, DecisionSweepState sweep) {
     this.rows = rows;
+    this.cache = new DecisionRowCache(rows, NO_ROW);
     this.retention = retention;
     this.sweep = sweep.toBuilder();
   }
@@ -58,10 +57,10 @@ final class NamedDecisionRows {
   /** Returns the row of a decision and its compensation, or null if it is absent or pruned. */
   @Nullable NamedDecisionRow findRow(RowKey decisionId) {
     long date = DecisionIds.getDate(decisionId);
-    RowKey primaryKey = DecisionIds.createNameKey(decisionId);
-    NamedDecisionRow row = readRow(primaryKey);
+    RowKey primaryKey = getPrimaryKey(decisionId);
+    NamedDecisionRow row = cache.getRow(primaryKey);
     if (row.getDate() != date && row.getLastSecondaryRetentionDate() >= date) {
-      row = readRow(createSecondaryKey(primaryKey, date));
+      row = cache.getRow(createSecondaryKey(primaryKey, date));
     }
     return row.getDate() == date && !retention.isPruned(computeRetentionDate(row)) ? row : null;
   }
@@ -71,18 +70,18 @@ final class NamedDecisionRows {
     if (retention.isPruned(computeRetentionDate(row))) {
       return;
     }
-    RowKey primaryKey = DecisionIds.createNameKey(decisionId);
-    NamedDecisionRow primary = readRow(primaryKey);
+    RowKey primaryKey = getPrimaryKey(decisionId);
+    NamedDecisionRow primary = cache.getRow(primaryKey);
     if (isExpired(primary)) {
       newRowCount++;
-      writeRow(primaryKey, row);
+      cache.putRow(primaryKey, row);
     } else if (primary.getDate() != row.getDate()) {
       putSecondaryRow(primaryKey, primary, row);
     } else if (primary.getLastSecondaryRetentionDate() == row.getLastSecondaryRetentionDate()) {
-      writeRow(primaryKey, row);
+      cache.putRow(primaryKey, row);
     } else {
       // A commit that settles late replaces a pruned decision, which only listed the other dates.
-      writeRow(
+      cache.putRow(
           primaryKey,
           row.toBuilder()
               .addAllSecondaryDates(primary.getSecondaryDatesList())
@@ -93,7 +92,7 @@ final class NamedDecisionRows {
 
   /** Adds each date on which the name may have an outcome that is not past retention. */
   void addCandidateDates(RowKey decisionId, LongArrayList dates) {
-    NamedDecisionRow primary = readRow(DecisionIds.createNameKey(decisionId));
+    NamedDecisionRow primary = cache.getRow(getPrimaryKey(decisionId));
     long dateFloor = retention.getDateFloor();
     if (computeRetentionDate(primary) >= dateFloor) {
       dates.add(primary.getDate());
@@ -109,8 +108,14 @@ final class NamedDecisionRows {
     return retention.policy.computeRetentionDate(row.getDate(), row.getLastLeaseEnd());
   }
 
+  /** Must precede each checkpoint of the write buffer. */
+  void prepareCheckpoint() {
+    cache.flushRows();
+    sweepRows();
+  }
+
   /** Deletes the expired rows among the next ones. A pass starts once pruning has advanced. */
-  void sweepRows() {
+  private void sweepRows() {
     int rowCount = MIN_SWEPT_ROW_COUNT + SWEPT_ROWS_PER_NEW_ROW * newRowCount;
     newRowCount = 0;
     if (sweep.getNextKey().isEmpty()) {
@@ -131,8 +136,7 @@ final class NamedDecisionRows {
     page.forEach(
         (key, value) -> {
           if (isExpired(KeySpace.parseRow(NamedDecisionRow.parser(), value))) {
-            rows.deleteRow(key);
-            cachedRows.remove(key);
+            cache.deleteRow(key);
           }
         });
   }
@@ -143,7 +147,7 @@ final class NamedDecisionRows {
 
   private void putSecondaryRow(RowKey primaryKey, NamedDecisionRow primary, NamedDecisionRow row) {
     newRowCount++;
-    writeRow(createSecondaryKey(primaryKey, row.getDate()), row);
+    cache.putRow(createSecondaryKey(primaryKey, row.getDate()), row);
 
     long retentionDate = computeRetentionDate(row);
     List<DecidedDate> dates = new ArrayList<>(primary.getSecondaryDatesList());
@@ -158,7 +162,7 @@ final class NamedDecisionRows {
       // The name is still found for as long, by a date that outlasts this one.
       dates.remove(Collections.min(dates, Comparator.comparingLong(DecidedDate::getRetentionDate)));
     }
-    writeRow(
+    cache.putRow(
         primaryKey,
         primary.toBuilder()
             .clearSecondaryDates()
@@ -173,26 +177,13 @@ final class NamedDecisionRows {
         Math.max(computeRetentionDate(row), row.getLastSecondaryRetentionDate()));
   }
 
-  private NamedDecisionRow readRow(RowKey key) {
-    NamedDecisionRow row = cachedRows.get(key);
-    if (row == null) {
-      byte[] value = rows.getRow(key);
-      row = value == null ? NO_ROW : KeySpace.parseRow(NamedDecisionRow.parser(), value);
-      cacheRow(key, row);
+  /** Consecutive calls are mostly for one decision, so the last key is kept. */
+  private RowKey getPrimaryKey(RowKey decisionId) {
+    if (lastPrimaryKey == null || !Objects.equals(decisionId, lastDecisionId)) {
+      lastDecisionId = decisionId;
+      lastPrimaryKey = DecisionIds.createNameKey(decisionId);
     }
-    return row;
-  }
-
-  private void writeRow(RowKey key, NamedDecisionRow row) {
-    rows.putRow(key, row.toByteArray());
-    cacheRow(key, row);
-  }
-
-  private void cacheRow(RowKey key, NamedDecisionRow row) {
-    cachedRows.put(key, row);
-    if (cachedRows.size() > CACHED_ROW_COUNT) {
-      cachedRows.removeFirst();
-    }
+    return lastPrimaryKey;
   }
 
   private static RowKey createSecondaryKey(RowKey primaryKey, long date) {

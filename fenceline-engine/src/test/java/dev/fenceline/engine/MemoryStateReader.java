@@ -18,9 +18,11 @@ final class MemoryStateReader implements StateReader, Checkpoint.Writer {
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
   int outboxReadCount;
+  int readCount;
 
   @Override
   public byte[] get(byte[] key) {
+    readCount++;
     outboxReadCount += key[0] == OUTBOX_SPACE ? 1 : 0;
     return rows.get(key);
   }

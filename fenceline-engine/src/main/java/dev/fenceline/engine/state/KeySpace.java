@@ -4,7 +4,10 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -64,6 +67,9 @@ public enum KeySpace {
   /** By id. */
   BACKLOG_RESOURCE(36);
 
+  private static final VarHandle NUMBERS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private final byte prefix;
 
   KeySpace(int prefix) {
@@ -87,7 +93,7 @@ public enum KeySpace {
 
   /** Returns the number in a key of {@link #startKey}. */
   public static long getNumber(byte[] key) {
-    return ByteBuffer.wrap(key).getLong(1);
+    return (long) NUMBERS.get(key, 1);
   }
 
   /** Returns the number in a key of {@link #createKey(byte[], long)}. */

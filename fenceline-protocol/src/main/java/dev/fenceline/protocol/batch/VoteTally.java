@@ -48,7 +48,7 @@ public final class VoteTally {
 
   /** Returns false, and ignores {@code vote}, unless it is a missing vote on this attempt. */
   public boolean addVote(int group, Vote vote) {
-    if (!vote.getAttemptId().equals(attemptId) || !listMissingGroups().contains(group)) {
+    if (!vote.getAttemptId().equals(attemptId) || !isMissing(group)) {
       return false;
     }
     // The home group stores the votes, and the attempt already has the decision.
@@ -65,12 +65,21 @@ public final class VoteTally {
   public List<Integer> listMissingGroups() {
     List<Integer> groups = new ArrayList<>();
     for (GroupFence fence : attempt.getFencesList()) {
-      if ((fence.getGroup() == homeGroup || !fence.getIsVoteSkipped())
-          && !votesByGroup.containsKey(fence.getGroup())) {
+      if (isMissing(fence)) {
         groups.add(fence.getGroup());
       }
     }
     return groups;
+  }
+
+  private boolean isMissing(int group) {
+    GroupFence fence = ParsedAttempt.findFence(attempt, group);
+    return fence != null && isMissing(fence);
+  }
+
+  private boolean isMissing(GroupFence fence) {
+    return (fence.getGroup() == homeGroup || !fence.getIsVoteSkipped())
+        && !votesByGroup.containsKey(fence.getGroup());
   }
 
   /** Returns null if the verdict depends on a missing vote. */
@@ -96,10 +105,9 @@ public final class VoteTally {
               .build();
     }
     Candidate candidate = attempt.getCandidates(index);
-    List<Integer> missingGroups = listMissingGroups();
     long timestamp = homeVote.getProposedTimestamp();
     for (PartReference part : candidate.getPartsList()) {
-      if (missingGroups.contains(part.getGroup())) {
+      if (isMissing(part.getGroup())) {
         return null;
       }
       timestamp = Math.max(timestamp, getVote(part.getGroup()).getProposedTimestamp());

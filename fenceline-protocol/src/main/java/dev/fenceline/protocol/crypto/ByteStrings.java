@@ -16,32 +16,47 @@ public final class ByteStrings {
    * copy otherwise. The caller must not modify the result.
    */
   public static byte[] getArray(ByteString bytes) {
-    ByteBuffer buffer = getBuffer(bytes);
-    return buffer.hasArray() && buffer.arrayOffset() == 0 && buffer.array().length == bytes.size()
-        ? buffer.array()
+    ArrayCapture capture = captureArray(bytes);
+    return capture.array != null && capture.array.length == capture.length
+        ? capture.array
         : bytes.toByteArray();
   }
 
   /** Returns a buffer that exposes the backing array of {@code bytes}, if it has exactly one. */
   static ByteBuffer getBuffer(ByteString bytes) {
-    ArrayCapture capture = new ArrayCapture();
+    ArrayCapture capture = captureArray(bytes);
+    return capture.array != null
+        ? ByteBuffer.wrap(capture.array, capture.offset, capture.length)
+        : bytes.asReadOnlyByteBuffer();
+  }
+
+  /** The result has an array only if one range of it is the whole content. */
+  private static ArrayCapture captureArray(ByteString bytes) {
+    ArrayCapture capture = new ArrayCapture(bytes.size());
     try {
       UnsafeByteOperations.unsafeWriteTo(bytes, capture);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return capture.buffer != null && capture.buffer.remaining() == bytes.size()
-        ? capture.buffer
-        : bytes.asReadOnlyByteBuffer();
+    return capture;
   }
 
-  /** Retains the last array range that it receives. */
+  /** Retains an array range of {@code length} bytes. */
   private static final class ArrayCapture extends com.google.protobuf.ByteOutput {
-    @Nullable ByteBuffer buffer;
+    final int length;
+    byte @Nullable [] array;
+    int offset;
+
+    ArrayCapture(int length) {
+      this.length = length;
+    }
 
     @Override
-    public void writeLazy(byte[] array, int offset, int length) {
-      buffer = ByteBuffer.wrap(array, offset, length);
+    public void writeLazy(byte[] source, int sourceOffset, int sourceLength) {
+      if (sourceLength == length) {
+        array = source;
+        offset = sourceOffset;
+      }
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.wire.IncludedResult;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The Merkle tree of RFC 9162 over a block's results. An empty tree's root is 32 zero bytes. */
@@ -77,26 +78,27 @@ public final class MerkleTree {
     if (index < 0 || index >= leafCount) {
       return false;
     }
-    byte[] path = included.getMerklePath().toByteArray();
-    byte[] hash =
-        Digests.computeDigest(Digests.Domain.MERKLE_LEAF, included.getResult()).toByteArray();
+    byte[] path = ByteStrings.getArray(included.getMerklePath());
+    byte[] hash = new byte[SIZE];
+    hashLeaf(ByteStrings.getArray(included.getResult()), hash, 0);
     int offset = 0;
     for (int lastIndex = leafCount - 1; lastIndex > 0; lastIndex >>= 1, index >>= 1) {
       if ((index ^ 1) <= lastIndex) {
         if (offset + SIZE > path.length) {
           return false;
         }
-        hash = (index & 1) == 0 ? hashNode(hash, 0, path, offset) : hashNode(path, offset, hash, 0);
+        hashParent(hash, path, offset, (index & 1) == 0);
         offset += SIZE;
       }
     }
-    return offset == path.length && root.equals(UnsafeByteOperations.unsafeWrap(hash));
+    return offset == path.length && Arrays.equals(hash, ByteStrings.getArray(root));
   }
 
-  private static byte[] hashNode(byte[] left, int leftOffset, byte[] right, int rightOffset) {
+  /** Replaces {@code hash} by the hash of its parent, given the sibling at {@code offset}. */
+  private static void hashParent(byte[] hash, byte[] path, int offset, boolean isLeftChild) {
     MessageDigest digest = Digests.startDigest(Digests.Domain.MERKLE_NODE);
-    digest.update(left, leftOffset, SIZE);
-    digest.update(right, rightOffset, SIZE);
-    return digest.digest();
+    digest.update(isLeftChild ? hash : path, isLeftChild ? 0 : offset, SIZE);
+    digest.update(isLeftChild ? path : hash, isLeftChild ? offset : 0, SIZE);
+    Digests.finishDigest(digest, hash, 0);
   }
 }
