@@ -19,6 +19,9 @@ final class ScanQueue {
   /** An idle replica saves up its share of this time, so that one listing runs at full speed. */
   static final int BURST_SECONDS = 10;
 
+  /** A longer slice has met a collection or lost its core, which scans need not repay 20-fold. */
+  private static final int MAX_CHARGED_MICROS = 8 * SLICE_MICROS;
+
   /** Ends a slice on a clock that stands still during a task. */
   private static final int MAX_STEPS_PER_SLICE = 256;
 
@@ -56,7 +59,8 @@ final class ScanQueue {
   void runCharged(Runnable task) {
     long startNanos = scheduler.getMonotonicNanos();
     task.run();
-    cpuMicros.takeTokens((int) ((scheduler.getMonotonicNanos() - startNanos) / 1000));
+    long elapsedMicros = (scheduler.getMonotonicNanos() - startNanos) / 1000;
+    cpuMicros.takeTokens((int) Math.min(elapsedMicros, MAX_CHARGED_MICROS));
   }
 
   private void scheduleSlice() {

@@ -102,6 +102,16 @@ class ScanQueueTest {
     assertThat(busyNanosByReader[0]).isEqualTo(loop.nowNanos);
   }
 
+  @Test
+  void continuesAfterAPauseOfTheProcess() {
+    queue.runCharged(() -> loop.nowNanos += SECOND_NANOS);
+    addEndlessScans(0, 1);
+
+    loop.runFor(SECOND_NANOS / 10);
+
+    assertThat(busyNanosByReader[0]).isGreaterThanOrEqualTo(SECOND_NANOS / 10);
+  }
+
   private void addEndlessScans(int reader, int count) {
     for (int index = 0; index < count; index++) {
       queue.addJob(
