@@ -38,3 +38,27 @@ Versions are read forward, and the first effect on a lease start shows what was 
 - **Tokens hold all state,** with a checksum and no signature. Replicas check grants and the timestamp, so a forged token can mislead only its sender, and any gateway can continue a listing.
 - **Any restore ends a watch.** A commit of the snapshot can be applied after the cursor's block, so a restore that keeps that block can still lose it.
 - **`ResourceListing` walked the whole cache** for each page of a state copy. It now keeps the names that the store lacks, and sorts them when a listing needs them.
+
+## Measurements
+
+All processes shared 3 cores of a virtual machine with a load average of 60 to 130, so times are noisy and include waiting for a core. A listing is 5,000 resources with 2 leases each, through the gateway.
+
+With 2 groups and cached resources, a listing took 117 ms, and a search over 1,000 resources 77 ms. A snapshot of 2 resources took 56 ms, so its three blocks are half of a listing.
+Each of the 3 replicas that compute a page spent about 4 µs on a resource.
+
+| problem | change | before | after |
+| --- | --- | --- | --- |
+| After a restart no resource is cached. Each cost a point read and a new iterator: 91 of 144 native samples were seeks. | `ReadAhead`: one iterator reads up to 64 rows, and fewer while reads are far apart. | 654 ms of replica CPU for a listing, above that of a small snapshot | 180 ms |
+| Pages queued at the paced replicas, timed out, and went to all 7. 24 concurrent listings completed 3.5 a second, and 2 completed 14.1. | `ScanWindow`: 4 pages in flight for each group. The first timeout spares the leader, and a client cancels pages that it no longer awaits. | | Not measured alone on a warm cluster. |
+| A slice is charged its wall time, so losing the core stopped all pages for 20 times as long. | A slice counts for at most 2 ms. | 15 of 25 listings timed out, on cold replicas beside 100 decisions a second | 0 of 32, in one run |
+
+Commit p99 in one group at 100 decisions a second, in three alternating runs of 16 s, before the last change:
+
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| no scans | 58.8 ms | 80.4 ms | 65.4 ms |
+| 16 concurrent listings | 39.4 ms | 79.6 ms | 84.7 ms |
+
+The means are equal, but the spread is far above the target of 10%, so this does not show that the target is met. It needs a quiet machine. `ScanQueueTest` checks the mechanism: no task waits for more than one slice.
+
+The flood completed only 0.9 listings a second there, since wall time on contended cores uses up the 5% quickly. Charging thread CPU time would raise that, but would not count the reads from the disk that delay votes.
