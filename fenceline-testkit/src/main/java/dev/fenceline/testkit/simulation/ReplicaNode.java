@@ -82,7 +82,8 @@ public final class ReplicaNode extends Node {
     if (behavior == null) {
       replica = new Replica(environment, log, monitoredStore, new Observer());
       Endpoint endpoint = random.nextBoolean() ? enableThreads(replica) : replica;
-      replica.setKeyMemory(cluster.getMonitor().getVotes().allocateKeyMemory(getPrincipal()));
+      replica.setKeyMemory(
+          cluster.getMonitor().getVotes().allocateKeyMemory(getPrincipal(), false));
       replica.setRestartEpoch(restartEpoch);
       replica.start();
       return endpoint;
@@ -96,7 +97,7 @@ public final class ReplicaNode extends Node {
             behavior,
             cluster.getArchive(getPrincipal().group()));
     replica = faulty.getPrimary();
-    replica.setKeyMemory(cluster.getMonitor().getVotes().allocateKeyMemory(getPrincipal()));
+    replica.setKeyMemory(cluster.getMonitor().getVotes().allocateKeyMemory(getPrincipal(), true));
     faulty.setRestartEpoch(restartEpoch);
     faulty.start();
     return faulty;

@@ -51,6 +51,7 @@ public final class VoteMonitor {
     Slot forgottenSlot = new Slot(0, 0);
 
     boolean hasContradictedForgottenVote;
+    boolean mayDelayFrames;
     KeyMemory keyMemory = new KeyMemory();
   }
 
@@ -104,9 +105,13 @@ public final class VoteMonitor {
         && new Slot(receipt.getEpoch(), receipt.getSequence()).compareTo(signer.forgottenSlot) > 0;
   }
 
-  /** Returns the memory for the token keys of a new process of {@code replica}. */
-  public ByteBuffer allocateKeyMemory(Principal replica) {
+  /**
+   * Returns the memory for the token keys of a new process of {@code replica}. If it {@code
+   * mayDelayFrames}, only its signatures show the epoch that the memory belongs to.
+   */
+  public ByteBuffer allocateKeyMemory(Principal replica, boolean mayDelayFrames) {
     Signer signer = getSigner(replica);
+    signer.mayDelayFrames = mayDelayFrames;
     signer.keyMemory = new KeyMemory();
     return signer.keyMemory.buffer;
   }
@@ -174,7 +179,7 @@ public final class VoteMonitor {
     if (liars.contains(sender)) {
       return;
     }
-    if (!message.getTokenKey().isEmpty()) {
+    if (!message.getTokenKey().isEmpty() && !getSigner(sender).mayDelayFrames) {
       checkErasure(sender, epoch);
     }
     for (BlockVote vote : message.getCommitVotesList()) {
@@ -285,6 +290,7 @@ public final class VoteMonitor {
         getSigner(replica).commitVotes,
         new Slot(receipt.getEpoch(), receipt.getSequence()),
         message);
+    checkErasure(replica, receipt.getEpoch());
     SignedReceipt signed =
         receipts.computeIfAbsent(
             message,
