@@ -6,10 +6,14 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.delivery.DeliveredBlock;
+import dev.fenceline.client.delivery.DeliveredBranch;
+import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Frame;
@@ -39,7 +43,8 @@ import java.util.function.UnaryOperator;
  * System properties such as {@code -Dlaunch_linger_ms=15} override settings. {@code -Drate} sets
  * the decisions per second, and {@code -Dsite_round_trip_ms} spreads each group over 3 sites.
  * {@code -Dhot} replaces the hot berth with another component, and {@code -Dcertificate_format=1}
- * commits with the home last. {@code -Dgroups} and {@code -Dcoordinators} size the terminal.
+ * commits with the home last. {@code -Dgroups} and {@code -Dcoordinators} size the terminal, and
+ * {@code -Dround_trip_us} replaces the 2 ms.
  */
 final class LatencyStudy {
   private static final int GROUP_COUNT = Integer.getInteger("groups", 3);
@@ -48,6 +53,7 @@ final class LatencyStudy {
   private static final CertificateFormat FORMAT =
       CertificateFormat.fromVersion(Integer.getInteger("certificate_format", 2));
   private static final int SECONDS = Integer.getInteger("seconds", 16);
+  private static final int READ_INTERVAL = 10;
   private static final long WARMUP_NANOS = 4_000_000_000L;
 
   private static final Map<String, UnaryOperator<ClientOptions>> VARIANTS =
@@ -75,7 +81,9 @@ final class LatencyStudy {
   private final Set<List<?>> forwardedSignatures = new HashSet<>();
 
   private LatencyStudy(long seed) {
-    var network = new NetworkProfile(900_000, 200_000, 1, 5_000_000_000L, 4096);
+    var network =
+        new NetworkProfile(
+            Long.getLong("round_trip_us", 2_000) * 500 - 100_000, 200_000, 1, 5_000_000_000L, 4096);
     cluster =
         new SimulatedCluster(
             new ClusterPlan(
@@ -115,6 +123,7 @@ final class LatencyStudy {
     separateSites(Long.getLong("site_round_trip_ms", 2));
     cluster.runFor(Duration.ofSeconds(1));
     observeBlocks();
+    cluster.getConsumer().followRestores(this::recordDelivery);
     cluster.getNetwork().addFilter(this::countFrame);
     ProfileOptions profile =
         ProfileOptions.createPort(RATE, SECONDS, seed)
@@ -163,6 +172,45 @@ final class LatencyStudy {
       }
     }
     cluster.getQueue().schedule(200_000, this::observeBlocks);
+  }
+
+  /** Records the time from each choice until the consumer gets a part. */
+  private void recordDelivery(Delivery delivery) {
+    for (DeliveredBlock block : delivery.blocks()) {
+      for (DeliveredBranch branch : block.listBranches()) {
+        recordLatency("delivered", choiceNanosByName.get(branch.decision().name()));
+      }
+    }
+  }
+
+  /**
+   * Reads a resource of every tenth winner right after its certificate, which is the slowest case.
+   */
+  private void readResource(PlannedDecision plan, Outcome outcome) {
+    if (outcome instanceof Outcome.Committed committed && decisionCount % READ_INTERVAL == 0) {
+      List<Effect> effects = plan.branches().get(committed.branchIndex().orElseThrow()).effects();
+      long startNanos = cluster.getQueue().getNowNanos();
+      var _ =
+          cluster
+              .getCoordinator(plan.coordinator())
+              .getClient()
+              .readResource(effects.get((int) (decisionCount % effects.size())).resource())
+              .thenAccept(
+                  state -> {
+                    recordLatency("read", startNanos);
+                    if (state.isOrdered()) {
+                      recordLatency("ordered read", startNanos);
+                    }
+                  });
+    }
+  }
+
+  private void recordLatency(String latencyClass, long startNanos) {
+    if (startNanos >= WARMUP_NANOS && startNanos < SECONDS * 1_000_000_000L) {
+      latenciesByClass
+          .computeIfAbsent(latencyClass, _ -> new ArrayList<>())
+          .add(cluster.getQueue().getNowNanos() - startNanos);
+    }
   }
 
   private boolean countFrame(Principal sender, Principal receiver, Frame frame) {
@@ -215,6 +263,7 @@ final class LatencyStudy {
 
   private void recordOutcome(PlannedDecision plan, Outcome outcome, long latencyNanos) {
     decisionCount++;
+    readResource(plan, outcome);
     attemptCount += outcome == null ? 0 : outcome.attemptCount();
     String latencyClass = outcome instanceof Outcome.Rejected ? "rejected" : "failed";
     if (outcome instanceof Outcome.Committed committed) {
