@@ -90,7 +90,7 @@ def run_commits(arguments: argparse.Namespace, client: Client, accounts: list[st
     first_time = time.monotonic()
 
     def commit_line(index: int) -> float:
-        start_time = first_time + index / arguments.rate
+        start_time: float = first_time + index / arguments.rate
         time.sleep(max(0, start_time - time.monotonic()))
         line = PostLedgerLine(accounts[index % len(accounts)], 1, memo=f"{start_time:<100.6f}")
         client.commit(DecisionId("T01/quay", f"{first_time}-{index}"), [[line]])

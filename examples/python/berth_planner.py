@@ -118,8 +118,10 @@ def cancel_call(client: Client, decision: DecisionId) -> bool:
     if not outcome.is_committed:
         print(outcome.outcome)
         return True
-    compensation = client.compensate(decision)
+    compensation = client.compensate(decision, remainder=True)
     print(f"Compensation: {compensation.status}")
+    for effect in compensation.skipped_effects:
+        print(f"A later decision has changed {effect.resource}, so that lease was skipped.")
     return compensation.status == "REVERSED"
 
 

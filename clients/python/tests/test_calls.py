@@ -16,6 +16,7 @@ from fenceline import (
     PostLedgerLine,
     ReleaseLease,
     UnblockResource,
+    VoidWindow,
     Window,
 )
 from running_cluster import create_decision, create_name, get_cluster
@@ -90,6 +91,26 @@ class CallTest(unittest.TestCase):
         self.assertTrue(self.client.commit(create_decision(), booking).is_committed)
         first_entry = next(self.client.read_history(self.berth))
         self.assertEqual(first_entry.effects, (BlockResource(self.berth, 10, 20),))
+
+    def test_cancels_a_booking_that_was_moved(self) -> None:
+        booking, move = create_decision(), create_decision()
+        self.client.commit(
+            booking, [[AcquireLease(self.berth, 0, 10, "vessel"), PostLedgerLine(self.berth, 5)]]
+        )
+        release = ReleaseLease(self.berth, 0, "vessel", end=10)
+        self.client.commit(move, [[release, AcquireLease(self.berth, 20, 30, "vessel")]])
+        self.assertEqual(self.client.compensate(booking).status, "INFEASIBLE")
+
+        for decision in (booking, move):
+            compensation = self.client.compensate(decision, remainder=True)
+            self.assertEqual(
+                (compensation.status, len(compensation.skipped_effects)), ("REVERSED", 1)
+            )
+
+        state = self.client.read_resource(self.berth)
+        self.assertEqual((state.balance, state.leases), (0, ()))
+        effects = [each for entry in self.client.read_history(self.berth) for each in entry.effects]
+        self.assertIn(VoidWindow(self.berth, 0, 10), effects)
 
     def test_keeps_special_characters_of_a_name(self) -> None:
         resource = self.prefix + "a b+é?#%41&="

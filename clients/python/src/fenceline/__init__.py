@@ -26,6 +26,7 @@ from fenceline.effects import (
     PostLedgerLine,
     ReleaseLease,
     UnblockResource,
+    VoidWindow,
 )
 from fenceline.errors import FencelineError, OtherBranchCommittedError, OutcomeUnknownError
 from fenceline.launch import Launch, Speculation
@@ -83,6 +84,7 @@ __all__ = [
     "StalledEvent",
     "Time",
     "UnblockResource",
+    "VoidWindow",
     "Watch",
     "Window",
 ]

@@ -87,9 +87,13 @@ class Client:
         """Returns ABORTED, or the decision's earlier outcome."""
         return self._decide("abort", format_decision(decision), Outcome)
 
-    def compensate(self, decision: DecisionId) -> Compensation:
-        """Reverses the leases and ledger lines of a committed decision, at most once."""
-        return self._decide("compensate", format_decision(decision), Compensation)
+    def compensate(self, decision: DecisionId, *, remainder: bool = False) -> Compensation:
+        """Reverses a committed decision, at most once.
+
+        With remainder, it skips the leases that later decisions have moved, released or taken.
+        """
+        body = format_decision(decision) | ({"remainder": True} if remainder else {})
+        return self._decide("compensate", body, Compensation)
 
     def look_up_decision(self, decision: DecisionId) -> Outcome:
         answer = self._transport.get_json("/v1/decisions", format_decision(decision))

@@ -89,6 +89,7 @@ class Compensation(Struct, frozen=True):
     status: Literal["REVERSED", "INFEASIBLE", "NOT_COMMITTED", "NOTHING_TO_REVERSE", "ABORTED"]
     reversing_effects: tuple[Effect, ...]
     irreversible_commands: tuple[Effect, ...]
+    skipped_effects: tuple[Effect, ...] = ()
     failure: Failure | None = None
     compensation: Outcome | None = None
     covered_dates: DateRange | None = None

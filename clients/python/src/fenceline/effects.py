@@ -59,8 +59,16 @@ class UnblockResource(_Effect, frozen=True, tag="unblock_resource"):
     end: int
 
 
+class VoidWindow(_Effect, frozen=True, tag="void_window"):
+    """Records a release that a compensation has skipped. It changes no lease, and is only read."""
+
+    start: int
+    end: int
+
+
 Effect = (
-    BlockResource
+    VoidWindow
+    | BlockResource
     | UnblockResource
     | AcquireLease
     | ReleaseLease

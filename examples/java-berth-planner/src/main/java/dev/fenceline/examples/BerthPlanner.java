@@ -160,11 +160,14 @@ public final class BerthPlanner {
       System.out.println("Nothing was booked, and nothing will be.");
       return true;
     }
-    Compensation compensation = client.compensate(id).join();
+    Compensation compensation = client.compensateRemainder(id).join();
     System.out.println(compensation.status());
     compensation
         .irreversibleCommands()
         .forEach(command -> System.out.println("not reversible: " + command.command()));
+    compensation
+        .skippedEffects()
+        .forEach(effect -> System.out.println("changed by a later decision: " + effect.resource()));
     return compensation.status() == Compensation.Status.REVERSED;
   }
 
