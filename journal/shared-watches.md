@@ -26,3 +26,7 @@ A feed keeps pace with its fastest reader, and closes when it has none. There is
 **Threads.** An event for 1,000 readers is 1,000 writes, which on the gateway's one event loop would come before the next commit. So a stream's socket moves to a second loop.
 A pass over the readers is followed by a rest of the same length, so many readers get several blocks in one write, and the loop takes about half a core at most.
 `TCP_NOTSENT_LOWAT` keeps the kernel from holding megabytes for each stopped reader.
+
+**Measured** with `tools/measure_watches.py`; [the table](../docs/performance.md#many-watches) has the runs. An effect costs about 7 µs for each reader that gets it, and 1 to 2 µs for each that
+filters it out, ticks included. The machine was too busy to show a difference in commit latency. Readers that never read cost as much as the others until their socket
+buffers are full, which 10 s barely did; `WatchHubTest` covers the time after that. No profile was taken, and an index of the readers by prefix was not tried.

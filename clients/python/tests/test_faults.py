@@ -122,6 +122,14 @@ class FaultTest(unittest.TestCase):
 
         self.assertEqual(read_versions(watch, 2), [2, 3])
 
+    def test_watches_all_terminals_with_an_empty_prefix(self) -> None:
+        resources = {f"{terminal}/quay-1/{create_name()}" for terminal in ("T01", "T02")}
+        with self.client.watch_effects("") as watch:
+            for resource in sorted(resources):
+                self.client.commit(create_decision(), [[PostLedgerLine(resource, 1)]])
+                branch = read_event(watch, EffectsEvent).branches[0]
+                self.assertEqual(branch.effects[0].effect, PostLedgerLine(resource, 1))
+
     def test_refuses_a_cursor_of_another_history(self) -> None:
         self.commit_lines(1)
         with self.client.watch_effects(self.account) as watch:

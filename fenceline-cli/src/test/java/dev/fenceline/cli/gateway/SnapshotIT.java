@@ -12,6 +12,8 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.delivery.DeliveredBranch;
+import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.protocol.Principal;
@@ -200,6 +202,24 @@ class SnapshotIT {
       for (long version = page.at("/resources/0/version").asLong(); version < lastVersion; ) {
         assertThat(versions.take()).isEqualTo(++version);
       }
+    }
+  }
+
+  @Test
+  void watchesOnlyTheEffectsWithAPrefix() throws Exception {
+    Effect selected = new Effect.ExternalCommand("T01/watched/crane-1", "lift");
+    Effect other = new Effect.ExternalCommand("T01/watched/berth-1", "moor");
+    JsonNode page = gateway.getJson("/v1/resources?prefix=T01/watched/");
+    commitEffects(List.of(other));
+    commitEffects(List.of(other, selected));
+
+    BlockingQueue<DeliveredBranch> delivered = new LinkedBlockingQueue<>();
+    try (EffectConsumer consumer = EffectConsumer.open(root, Principal.OPERATOR)) {
+      consumer.watchEffects(
+          SnapshotCursor.parseText(page.get("cursor").asText()),
+          "T01/watched/crane-",
+          (branches, _) -> delivered.addAll(branches));
+      assertThat(delivered.take().effects()).map(DeliveredEffect::effect).containsExactly(selected);
     }
   }
 

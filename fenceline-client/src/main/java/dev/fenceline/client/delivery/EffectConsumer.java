@@ -59,7 +59,15 @@ public interface EffectConsumer extends AutoCloseable {
    * @throws IllegalArgumentException if a group is not in the cluster file
    * @throws IllegalStateException if a group has a subscription, or the consumer is closed
    */
-  Watch watchEffects(SnapshotCursor cursor, Watch.Handler handler);
+  default Watch watchEffects(SnapshotCursor cursor, Watch.Handler handler) {
+    return watchEffects(cursor, "", handler);
+  }
+
+  /**
+   * Like {@link #watchEffects(SnapshotCursor, Watch.Handler)}, for only the resources whose names
+   * start with {@code prefix}.
+   */
+  Watch watchEffects(SnapshotCursor cursor, String prefix, Watch.Handler handler);
 
   /**
    * Declares that everything up to {@code position} is durably saved, which allows the group to

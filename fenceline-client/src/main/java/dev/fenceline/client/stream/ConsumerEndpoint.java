@@ -1,5 +1,6 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.DeliveryHandler;
 import dev.fenceline.client.delivery.EffectConsumer;
@@ -143,9 +144,10 @@ public final class ConsumerEndpoint implements EffectConsumer {
   }
 
   @Override
-  public synchronized Watch watchEffects(SnapshotCursor cursor, Watch.Handler handler) {
+  public synchronized Watch watchEffects(
+      SnapshotCursor cursor, String prefix, Watch.Handler handler) {
     cursor.positions().forEach(position -> checkSubscribable(position.getGroup()));
-    var watch = new SnapshotWatch(cursor, handler);
+    var watch = new SnapshotWatch(cursor, new ResourceSelection.Prefix(prefix).prefix(), handler);
     watch.subscribeToGroups(this);
     return watch;
   }

@@ -1,5 +1,6 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One subscription for each group of a cursor, without the commits that its snapshot includes. */
 final class SnapshotWatch implements Watch {
+  private final String prefix;
   private final Handler handler;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private volatile SnapshotCursor cursor;
 
-  SnapshotWatch(SnapshotCursor cursor, Handler handler) {
+  SnapshotWatch(SnapshotCursor cursor, String prefix, Handler handler) {
+    this.prefix = prefix;
     this.cursor = cursor;
     this.handler = handler;
   }
@@ -70,9 +73,21 @@ final class SnapshotWatch implements Watch {
     handler.handleBranches(
         delivery.listBranches().stream()
             .filter(branch -> !next.includesCommit(branch.commitTimestamp()))
+            .map(this::selectEffects)
+            .filter(branch -> !branch.effects().isEmpty())
             .toList(),
         next);
     cursor = next;
+  }
+
+  private DeliveredBranch selectEffects(DeliveredBranch branch) {
+    return new DeliveredBranch(
+        branch.decision(),
+        branch.branchId(),
+        branch.commitTimestamp(),
+        branch.effects().stream()
+            .filter(effect -> effect.effect().resource().startsWith(prefix))
+            .toList());
   }
 
   private void endWatch(int group, @Nullable Throwable failure) {
