@@ -8,6 +8,6 @@ Found by a model-run tester of connectors. After the loss of the readers' host, 
 its slot. `TCP_USER_TIMEOUT` was not used, because it also ends a live reader that pauses. The `position` event every 10 s
 provides the traffic.
 
-**Test.** `EffectSubscriptionTest.countsAnUnreachableReaderAsBlockedAlthoughItsWritesComplete`.
+**Test.** `WatchHubTest.countsAnUnreachableReaderAsBlockedAlthoughItsWritesComplete`.
 
 **Cost.** None.

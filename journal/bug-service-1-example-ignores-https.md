@@ -7,4 +7,4 @@ Found by a model-run tester. With `--url https://...`, the first bytes on the co
 **Fix.** The scheme selects the connection type, and any other scheme is refused. A certificate that fails verification ends the call without a retry.
 No other example or tool takes a URL: they connect to loopback addresses that they build themselves.
 
-**Test.** `examples/python/test_gateway_client.py`.
+**Test.** `clients/python/tests/test_responses.py`.
