@@ -52,11 +52,12 @@ public enum Setting {
    */
   COMMIT_PROOF_INTERVAL_US(0, 0, 50_000),
   /**
-   * 1 confirms each block to all peers before a plain commit vote, and 0 seals the vote instead,
-   * which saves a message delay and 42 packets a block. Sealing assumes that no process is restored
-   * from a memory image. See journal/sealed-votes.md.
+   * 1 confirms each block to all peers before a plain commit vote, instead of sealing the vote. That
+   * needs no assumption about erased keys. It is off because it costs a message delay and 42
+   * packets a block. Turn it on for hosts whose memory may be restored from an image. See
+   * journal/sealed-votes.md.
    */
-  DIRECT_CONFIRMATIONS(1, 0, 1),
+  DIRECT_CONFIRMATIONS(0, 0, 1),
   /** The most blocks without a prepare certificate that a saturated leader has in flight. */
   PIPELINE_DEPTH(2, 1, 6),
   /** The size of the blocks before the last checkpoint that stay in the log for lagging peers. */
