@@ -1,6 +1,8 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 
@@ -20,16 +22,16 @@ final class DecisionIds {
   }
 
   static boolean isCompensation(RowKey decisionId) {
-    return skipTextField(decisionId.getBytes(), findNameOffset(decisionId))
+    return skipTextField(decisionId.getBytes(), findNameOffset(decisionId), DecisionKey.NAME_FIELD_NUMBER)
         < decisionId.getBytes().length;
   }
 
   /** Returns the key of the primary row of the decision's home and name. */
   static RowKey createNameKey(RowKey decisionId) {
     byte[] id = decisionId.getBytes();
-    int homeLength = skipTextField(id, HOME_OFFSET) - HOME_OFFSET;
+    int homeLength = skipTextField(id, HOME_OFFSET, DecisionKey.HOME_FIELD_NUMBER) - HOME_OFFSET;
     int nameOffset = findNameOffset(decisionId);
-    int nameLength = skipTextField(id, nameOffset) - nameOffset;
+    int nameLength = skipTextField(id, nameOffset, DecisionKey.NAME_FIELD_NUMBER) - nameOffset;
     byte[] key = new byte[1 + homeLength + nameLength];
     key[0] = NAME_KEY_PREFIX;
     System.arraycopy(id, HOME_OFFSET, key, 1, homeLength);
@@ -39,12 +41,15 @@ final class DecisionIds {
 
   private static int findNameOffset(RowKey decisionId) {
     long date = getDate(decisionId);
-    return skipTextField(decisionId.getBytes(), HOME_OFFSET)
+    return skipTextField(decisionId.getBytes(), HOME_OFFSET, DecisionKey.HOME_FIELD_NUMBER)
         + (date == 0 ? 0 : 1 + CodedOutputStream.computeInt64SizeNoTag(date));
   }
 
-  /** Returns the end of the field at {@code offset}, whose length takes one or two bytes. */
-  private static int skipTextField(byte[] id, int offset) {
+  /** Returns the end of the field at {@code offset}, whose length takes one or two bytes. An unchecked key may have an empty field, which is omitted. */
+  private static int skipTextField(byte[] id, int offset, int fieldNumber) {
+    if (offset == id.length || WireFormat.getTagFieldNumber(id[offset]) != fieldNumber) {
+      return offset;
+    }
     int lowByte = id[offset + 1];
     return lowByte >= 0
         ? offset + 2 + lowByte

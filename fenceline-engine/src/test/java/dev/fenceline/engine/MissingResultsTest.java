@@ -42,6 +42,17 @@ class MissingResultsTest {
   }
 
   @Test
+  void lacksNothingForADecisionWithAnEmptyHomeOrName() {
+    Query.Builder noName = commitEffects(FREE_LINE).toBuilder();
+    Query.Builder noHome = noName.clone();
+    noName.getAppliedEffectsBuilder().clearName();
+    noHome.getAppliedEffectsBuilder().clearHome();
+
+    assertThat(lacksResults(noName.build(), 3)).isFalse();
+    assertThat(lacksResults(noHome.build(), 3)).isFalse();
+  }
+
+  @Test
   void lacksAPrunedDecisionOnlyUntilThePruningIsStored() {
     Query query = commitEffects(FREE_LINE);
     cluster.timeMs += 100_000;
