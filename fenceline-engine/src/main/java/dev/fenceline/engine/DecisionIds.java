@@ -2,9 +2,9 @@ package dev.fenceline.engine;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
-import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.wire.DecisionKey;
 
 /**
  * Reads the fields of a decision id without parsing it. After the key space and the date, an id has
@@ -22,7 +22,8 @@ final class DecisionIds {
   }
 
   static boolean isCompensation(RowKey decisionId) {
-    return skipTextField(decisionId.getBytes(), findNameOffset(decisionId), DecisionKey.NAME_FIELD_NUMBER)
+    return skipTextField(
+            decisionId.getBytes(), findNameOffset(decisionId), DecisionKey.NAME_FIELD_NUMBER)
         < decisionId.getBytes().length;
   }
 
@@ -45,7 +46,10 @@ final class DecisionIds {
         + (date == 0 ? 0 : 1 + CodedOutputStream.computeInt64SizeNoTag(date));
   }
 
-  /** Returns the end of the field at {@code offset}, whose length takes one or two bytes. An unchecked key may have an empty field, which is omitted. */
+  /**
+   * Returns the end of the field at {@code offset}, whose length takes one or two bytes. An
+   * unchecked key may have an empty field, which is omitted.
+   */
   private static int skipTextField(byte[] id, int offset, int fieldNumber) {
     if (offset == id.length || WireFormat.getTagFieldNumber(id[offset]) != fieldNumber) {
       return offset;

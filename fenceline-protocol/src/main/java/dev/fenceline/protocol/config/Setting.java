@@ -52,8 +52,8 @@ public enum Setting {
    */
   COMMIT_PROOF_INTERVAL_US(0, 0, 50_000),
   /**
-   * 1 confirms each block to all peers before a plain commit vote, instead of sealing the vote. That
-   * needs no assumption about erased keys. It is off because it costs a message delay and 42
+   * 1 confirms each block to all peers before a plain commit vote, instead of sealing the vote.
+   * That needs no assumption about erased keys. It is off because it costs a message delay and 42
    * packets a block. Turn it on for hosts whose memory may be restored from an image. See
    * journal/sealed-votes.md.
    */

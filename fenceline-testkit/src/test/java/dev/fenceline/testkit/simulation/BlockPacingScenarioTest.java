@@ -56,7 +56,7 @@ final class BlockPacingScenarioTest {
 
     assertThat(latenciesMs).hasSize(choiceCount).hasSizeGreaterThan(7000);
     latenciesMs.sort(null);
-    assertThat(latenciesMs.get(choiceCount / 2)).isLessThan(roundTripMs * 17 / 6 + 5);
+    assertThat(latenciesMs.get(choiceCount / 2)).isLessThan(roundTripMs * 7 / 3 + 5);
   }
 
   /** The coordinators are in the leaders' site. */

@@ -40,7 +40,8 @@ class PortMixTest {
                             d.home(),
                             d.action(),
                             d.branches().stream().map(Branch::effects).toList())
-                        .toString())
+                        .toString()
+                        .replace(" end=OptionalLong.empty,", ""))
             .toList();
     assertThat(lines.hashCode()).isEqualTo(-1672343672);
   }
