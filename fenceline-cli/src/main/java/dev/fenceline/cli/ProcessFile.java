@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 
 /**
  * The pid file of a member's process. The process holds a lock on it while it runs the member, so a
- * pid that is read from a locked file has not been recycled.
+ * pid that is read from a locked file has not been recycled. A second line, {@code stopped}, tells deploy/run-replicas that a replica has left a shared process on request.
  */
 public final class ProcessFile {
   private static final String SUFFIX = ".pid";
@@ -60,9 +60,8 @@ public final class ProcessFile {
     }
     FileChannel channel = lockOwnership(directory, principal);
     OWNED_FILES.put(file, channel);
-    channel
-        .truncate(0)
-        .write(StandardCharsets.US_ASCII.encode(ProcessHandle.current().pid() + "\n"));
+    channel.truncate(0);
+    appendLine(file, Long.toString(ProcessHandle.current().pid()));
     channel.lock(VALIDITY_POSITION, 1, false);
   }
 
@@ -77,6 +76,11 @@ public final class ProcessFile {
       @Override
       public StopRequest readStopRequest(Principal replica) throws IOException {
         return ProcessFile.readStopRequest(getPath(directory, replica));
+      }
+
+      @Override
+      public void recordStop(Principal replica) throws IOException {
+        appendLine(getPath(directory, replica), "stopped");
       }
 
       @Override
@@ -127,6 +131,10 @@ public final class ProcessFile {
     return isLocked(channel, GRACEFUL_STOP_POSITION, false)
         ? StopRequest.GRACEFUL
         : StopRequest.NONE;
+  }
+
+  private static synchronized void appendLine(Path file, String line) throws IOException {
+    Objects.requireNonNull(OWNED_FILES.get(file)).write(StandardCharsets.US_ASCII.encode(line + "\n"));
   }
 
   private static synchronized void releaseFile(Path file) throws IOException {
@@ -192,8 +200,7 @@ public final class ProcessFile {
       if (!isLocked(channel, VALIDITY_POSITION, true)) {
         return Optional.empty();
       }
-      String pid = Files.readString(file).strip();
-      return pid.isEmpty() ? Optional.empty() : ProcessHandle.of(Long.parseLong(pid));
+      return Files.readString(file).lines().findFirst().map(Long::parseLong).flatMap(ProcessHandle::of);
     } catch (NoSuchFileException exception) {
       return Optional.empty();
     } catch (IOException exception) {

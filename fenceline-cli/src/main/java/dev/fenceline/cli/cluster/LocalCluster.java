@@ -146,14 +146,17 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Starts those of {@code members} that are not running, without waiting, and returns the number
-   * of new processes. Up to {@code replicasPerProcess} replicas of different groups share one.
+   * Assigns those of {@code members} that are not running to processes. Up to {@code
+   * replicasPerProcess} replicas of different groups share one.
    */
-  public int startProcesses(List<Principal> members, int replicasPerProcess) throws IOException {
-    List<List<Principal>> processes =
-        ProcessLayout.assignProcesses(
-            members.stream().filter(member -> getProcess(member).isEmpty()).toList(),
-            replicasPerProcess);
+  public List<List<Principal>> planProcesses(List<Principal> members, int replicasPerProcess) {
+    return ProcessLayout.assignProcesses(
+        members.stream().filter(member -> getProcess(member).isEmpty()).toList(),
+        replicasPerProcess);
+  }
+
+  /** Starts a process for each list of members, without waiting. */
+  public void startProcesses(List<List<Principal>> processes) throws IOException {
     for (List<Principal> processMembers : processes) {
       if (processMembers.size() == 1) {
         startMember(processMembers.getFirst());
@@ -164,7 +167,6 @@ public final class LocalCluster implements AutoCloseable {
         processMembers.forEach(replica -> children.put(replica, child));
       }
     }
-    return processes.size();
   }
 
   /** Starts {@code member} unless it is running, without waiting. Returns whether it did. */
@@ -327,7 +329,7 @@ public final class LocalCluster implements AutoCloseable {
       if (!ProcessFile.stopReplica(directory, replica, gracePeriod.isZero(), STOP_TIMEOUT)) {
         throw new IllegalStateException(
             "%s has not stopped within %d s. To kill its process, stop it together with %s."
-                .formatted(replica, STOP_TIMEOUT.toSeconds(), listNeighbors(List.of(replica))));
+                .formatted(replica, STOP_TIMEOUT.toSeconds(), ProcessLayout.joinNames(listNeighbors(List.of(replica)))));
       }
     }
   }

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Starts a member through bin/fenceline, with this JVM's JDK and jars. */
@@ -70,7 +69,7 @@ final class ProcessLauncher {
   }
 
   Process startSharedProcess(List<Principal> replicas) throws IOException {
-    String names = replicas.stream().map(Principal::toString).collect(Collectors.joining(","));
+    String names = ProcessLayout.joinNames(replicas);
     String root = directory.getRoot().toString();
     return startProcess(
         replicas.getFirst(),

@@ -4,6 +4,7 @@ import dev.fenceline.protocol.Principal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Assigns the members of one host to processes. */
 final class ProcessLayout {
@@ -11,6 +12,11 @@ final class ProcessLayout {
   static final int DEFAULT_REPLICAS_PER_PROCESS = 4;
 
   private ProcessLayout() {}
+
+  /** Returns the form that {@code --only} and {@code --members} take. */
+  static String joinNames(List<Principal> members) {
+    return members.stream().map(Principal::toString).collect(Collectors.joining(","));
+  }
 
   /**
    * Returns the members of each process. Only replicas of different groups share one, and at most

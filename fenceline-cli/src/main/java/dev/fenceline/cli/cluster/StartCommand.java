@@ -32,6 +32,11 @@ final class StartCommand implements Callable<Integer> {
   boolean isDryRun;
 
   @Option(
+      names = "--list-processes",
+      description = "Only list the members of each process that would start, one on each line.")
+  boolean listsProcesses;
+
+  @Option(
       names = "--move-data",
       description =
           "At the cluster's first start, move the unused data directories to the data root.")
@@ -73,13 +78,19 @@ final class StartCommand implements Callable<Integer> {
         members.forEach(spec.commandLine().getOut()::println);
         return 0;
       }
+      var processes = cluster.planProcesses(members, getReplicasPerProcess(directory));
+      if (listsProcesses) {
+        processes.forEach(
+            process -> spec.commandLine().getOut().println(ProcessLayout.joinNames(process)));
+        return 0;
+      }
       prepareData(directory, members);
-      int processCount = cluster.startProcesses(members, getReplicasPerProcess(directory));
+      cluster.startProcesses(processes);
       spec.commandLine()
           .getErr()
           .printf(
               "Started %d processes; waiting until %d members are ready. Logs are in %s.%n",
-              processCount, members.size(), directory.getLogRoot());
+              processes.size(), members.size(), directory.getLogRoot());
       List<Principal> running =
           cluster.listMembers().stream()
               .filter(member -> cluster.getProcess(member).isPresent())

@@ -4,7 +4,6 @@ import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Principal;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -49,13 +48,9 @@ final class StopCommand implements Callable<Integer> {
                     ? "Stopped %d %s."
                         .formatted(processCount, processCount == 1 ? "process" : "processes")
                     : "Stopped %s. Still running in the shared process: %s."
-                        .formatted(joinNames(running), joinNames(neighbors)));
+                        .formatted(ProcessLayout.joinNames(running), ProcessLayout.joinNames(neighbors)));
       }
     }
     return 0;
-  }
-
-  private static String joinNames(List<Principal> members) {
-    return members.stream().map(Principal::toString).collect(Collectors.joining(", "));
   }
 }

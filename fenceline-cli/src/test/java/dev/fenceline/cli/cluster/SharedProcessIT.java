@@ -2,6 +2,7 @@ package dev.fenceline.cli.cluster;
 
 import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.cli.CommandResult;
@@ -12,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,7 +28,10 @@ class SharedProcessIT {
   private static final List<String> HOSTS =
       IntStream.rangeClosed(11, 17).mapToObj(index -> "127.0.0." + index).toList();
 
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
   @TempDir Path root;
+  private final List<Process> unitProcesses = new ArrayList<>();
   private Path bundle;
   private ClusterDirectory directory;
   private Principal first;
@@ -57,6 +62,7 @@ class SharedProcessIT {
 
   @AfterEach
   void stopHosts() {
+    unitProcesses.forEach(Process::destroyForcibly);
     HOSTS.forEach(host -> runClusterCommand("stop", getBundle(host), "--force").getOutput());
   }
 
@@ -102,6 +108,88 @@ class SharedProcessIT {
   }
 
   @Test
+  void retiresAndRestoresOneReplicaBesideItsNeighbor() throws Exception {
+    startHosts();
+    String pid = readReplica(first).get("pid").asText();
+    Path backup = root.resolve("backup");
+    runCommand("backup", "--directory", bundle, "--group", first.group(), "--output", backup)
+        .getOutput();
+
+    runCommand("member", "rotate", first, "--directory", root).getOutput();
+    await().atMost(TIMEOUT).until(() -> readReplica(first).get("pid").isNull());
+    assertOnlySecondRuns(pid);
+    assertThat(directory.getLogFile(first)).content().contains(first + " is retired");
+    assertThat(directory.getLogFile(second)).content().doesNotContain("stopping");
+
+    runProgram("cp", "-a", root.resolve("members/" + first) + "/.", bundle.toString());
+    Files.move(directory.getDataDirectory(first), root.resolve("former-data"));
+    runCommand(
+            "restore",
+            "--directory=" + bundle,
+            "--group=" + first.group(),
+            "--index=" + first.index(),
+            "--input=" + backup)
+        .getOutput();
+    runClusterCommand("start", bundle, "--wait-active").getOutput();
+    assertThat(readReplica(second).get("pid").asText()).isEqualTo(pid);
+  }
+
+  @Test
+  void containsAStorageFailureOfOneReplica() throws Exception {
+    startHosts();
+    String pid = readReplica(first).get("pid").asText();
+
+    // The graceful stop flushes the state, which needs a new file in the missing directory.
+    Path data = directory.getDataDirectory(first);
+    Files.move(data, root.resolve("unmounted"));
+    runClusterCommand("stop", bundle, "--only=" + first).getOutput();
+
+    assertThat(directory.getLogFile(first)).content().contains("after a storage failure");
+    assertOnlySecondRuns(pid);
+    Files.move(root.resolve("unmounted"), data);
+    runClusterCommand("start", bundle, "--wait-active").getOutput();
+  }
+
+  @Test
+  void stopsAndRestartsAReplicaThroughTheCommandOfItsUnit() throws Exception {
+    Path wants = Files.createDirectory(root.resolve("wants"));
+    for (Principal replica : List.of(first, second)) {
+      Files.createSymbolicLink(
+          wants.resolve("fenceline-replica@" + getInstance(replica) + ".service"), root);
+    }
+    Path sharedLog = root.resolve("shared.log");
+    assertThat(startUnit(sharedLog, "share", wants.toString()).waitFor()).isZero();
+    waitForText(sharedLog, "(?m)^" + first + " .* listens on");
+    waitForText(sharedLog, "(?m)^" + second + " .* listens on");
+    long pid = readReplica(second).get("pid").asLong();
+    Process firstUnit = startWaitingUnit(first);
+    Process secondUnit = startWaitingUnit(second);
+
+    firstUnit.destroy();
+    assertThat(firstUnit.waitFor()).isZero();
+    assertThat(readReplica(first).get("pid").isNull()).isTrue();
+    assertThat(readReplica(second).get("pid").asLong()).isEqualTo(pid);
+
+    ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> readReplica(second).get("pid").asLong() == secondUnit.pid());
+  }
+
+  @Test
+  void endsTheCommandOfAUnitWhenItsReplicaIsStopped() throws Exception {
+    runClusterCommand("start", bundle).getOutput();
+    List<Process> units = List.of(startWaitingUnit(first), startWaitingUnit(second));
+
+    assertThat(runClusterCommand("stop", bundle).getOutput()).contains("Stopped 1 process.");
+
+    for (Process unit : units) {
+      assertThat(unit.waitFor(TIMEOUT)).isTrue();
+      assertThat(unit.exitValue()).isZero();
+    }
+  }
+
+  @Test
   void startsSeparateProcessesOnRequest() {
     JsonNode status =
         runClusterCommand("start", bundle, "--replicas-per-process=1", "--json").parseOutput();
@@ -116,6 +204,37 @@ class SharedProcessIT {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.errors()).contains("two replicas of group 1");
+  }
+
+  private Process startWaitingUnit(Principal replica) throws IOException {
+    Path log = root.resolve(replica + "-unit.log");
+    Process unit = startUnit(log, "own", getInstance(replica));
+    waitForText(log, "runs in a shared process");
+    return unit;
+  }
+
+  private Process startUnit(Path log, String mode, String argument) throws IOException {
+    var builder =
+        new ProcessBuilder("../deploy/run-replicas", mode, bundle.toString(), argument)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    builder.environment().put("FENCELINE_NO_BUILD", "1");
+    unitProcesses.add(builder.start());
+    return unitProcesses.getLast();
+  }
+
+  private static String getInstance(Principal replica) {
+    return replica.group() + "-" + replica.index();
+  }
+
+  private static void waitForText(Path file, String pattern) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(file).content().containsPattern(pattern));
+  }
+
+  private static void runProgram(String... command) throws Exception {
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
   }
 
   private void startHosts() {

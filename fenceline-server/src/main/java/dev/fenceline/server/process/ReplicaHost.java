@@ -38,6 +38,9 @@ public final class ReplicaHost {
 
     StopRequest readStopRequest(Principal replica) throws IOException;
 
+    /** Tells a supervisor that the acquired {@code replica} has stopped without a failure. */
+    void recordStop(Principal replica) throws IOException;
+
     /** Does nothing unless {@code replica} is acquired. */
     void release(Principal replica) throws IOException;
   }
@@ -130,21 +133,25 @@ public final class ReplicaHost {
       if (waitForStopRequest(principal, replica) == StopRequest.GRACEFUL) {
         replica.stopGracefully();
       }
+      replica.close();
+      if (!replica.hasFailed() && replicaCount > 1) {
+        registry.recordStop(principal);
+      }
     } catch (Throwable failure) {
       replica.abort(failure);
+      replica.close();
+    }
+    synchronized (remainingReplicas) {
+      remainingReplicas.remove(principal);
+      if (remainingReplicas.isEmpty()) {
+        exitProcess(replica.hasFailed() ? 1 : exitCode);
+      }
+      LOGGER.info("stopped; this process continues to run {}", remainingReplicas);
     }
     try {
-      replica.close();
-      synchronized (remainingReplicas) {
-        remainingReplicas.remove(principal);
-        if (remainingReplicas.isEmpty()) {
-          exitProcess(replica.hasFailed() ? 1 : exitCode);
-        }
-        LOGGER.info("stopped; this process continues to run {}", remainingReplicas);
-      }
       registry.release(principal);
     } catch (IOException exception) {
-      haltProcess(exception);
+      logFailure(exception);
     }
   }
 
