@@ -88,6 +88,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     RunDescription description = workloadOptions.createDescription(RunDescription.createRunId());
     ClientOptions clientOptions = driverOptions.createClientOptions();
+    if (cpus.replicasPerProcess < 1) {
+      throw new ParameterException(command.commandLine(), "--replicas-per-process must be positive");
+    }
     ReportOptions.checkOutputFile(reportOptions.file);
     if (keptDirectory != null) {
       return runBenchmark(keptDirectory, description, clientOptions);

@@ -2,6 +2,7 @@ package dev.fenceline.cli.bench;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.cli.cluster.ProcessLayout;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.Principal;
@@ -17,6 +18,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -77,7 +79,7 @@ final class FaultInjector {
         List<Principal> victims = selectVictims(target.cluster(), fault, events.size());
         String description =
             fault.name().toLowerCase(Locale.ROOT)
-                + (victims.size() == 1 ? " " + victims.getFirst() : "");
+                + (victims.size() == 1 || fault == Fault.KILL || fault == Fault.PAUSE ? " " + ProcessLayout.joinNames(victims) : "");
         double startSeconds = target.run().getElapsedSeconds();
         events
             .addObject()
@@ -109,12 +111,19 @@ final class FaultInjector {
               .toList();
       case KILL_ALL -> config.getPrincipals(Principal.Role.REPLICA);
       case KILL_LEDGER -> config.listLedgerShards();
-      case KILL, PAUSE, HANDOVER ->
-          List.of(
-              cluster
-                  .findLeader(group)
-                  .orElseThrow(() -> new IOException("group " + group + " has no active leader")));
+      case HANDOVER -> List.of(findLeader(cluster, group));
+      case KILL, PAUSE -> {
+        // A signal reaches every replica of the leader's process.
+        List<Principal> leader = List.of(findLeader(cluster, group));
+        yield Stream.concat(leader.stream(), cluster.listNeighbors(leader).stream()).toList();
+      }
     };
+  }
+
+  private static Principal findLeader(LocalCluster cluster, int group) throws IOException {
+    return cluster
+        .findLeader(group)
+        .orElseThrow(() -> new IOException("group " + group + " has no active leader"));
   }
 
   /** Pauses after each leader, as the documented procedure does. */

@@ -20,9 +20,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -39,13 +41,16 @@ final class UsageSampler {
   private final Map<Principal, Long> cpuNanos = new HashMap<>();
   private final Map<Role, Long> peakKibibytes = new EnumMap<>(Role.class);
   private final Map<Integer, Long> epochsByGroup = new HashMap<>();
+  private final long replicaProcessCount;
   private long leaderChangeCount;
   private int measuredFromSecond;
   private int measuredToSecond;
 
   UsageSampler(LocalCluster cluster) {
     this.cluster = cluster;
-    countLeaderChanges(cluster.getStatus());
+    List<ReplicaReport> reports = cluster.getStatus();
+    replicaProcessCount = reports.stream().map(ReplicaReport::pid).distinct().count();
+    countLeaderChanges(reports);
   }
 
   /** Adds up CPU time from {@code fromSecond} to {@code toSecond} of the run. */
@@ -57,10 +62,11 @@ final class UsageSampler {
       boolean isMeasured = second > fromSecond;
       sampleProcess(COORDINATORS, ProcessHandle.current(), isMeasured);
       long largestKibibytes = 0;
+      Set<Long> sampledPids = new HashSet<>();
       for (Principal member : cluster.listMembers()) {
         ProcessHandle process =
             member.role() == Role.COORDINATOR ? null : cluster.getProcess(member).orElse(null);
-        long kibibytes = process == null ? 0 : sampleProcess(member, process, isMeasured);
+        long kibibytes = process == null || !sampledPids.add(process.pid()) ? 0 : sampleProcess(member, process, isMeasured);
         largestKibibytes =
             Math.max(largestKibibytes, member.role() == Role.REPLICA ? kibibytes : 0);
       }
@@ -114,6 +120,8 @@ final class UsageSampler {
     List<ReplicaReport> reports = cluster.getStatus();
     countLeaderChanges(reports);
     return figures
+        .put("replicas", reports.size())
+        .put("replica_processes", replicaProcessCount)
         .put("leader_changes", leaderChangeCount)
         .put(
             "inactive_replicas",
@@ -138,7 +146,9 @@ final class UsageSampler {
     }
     return text
         + Summary.formatText(
-            "leader changes %d, inactive replicas %d, disk %d MiB a replica",
+            "%d replicas in %d processes; leader changes %d, inactive replicas %d, disk %d MiB a replica",
+            figures.path("replicas").asLong(),
+            figures.path("replica_processes").asLong(),
             figures.path("leader_changes").asLong(),
             figures.path("inactive_replicas").asLong(),
             figures.path("replica_disk_mib").asLong());

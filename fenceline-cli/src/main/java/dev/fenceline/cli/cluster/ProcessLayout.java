@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Assigns the members of one host to processes. */
-final class ProcessLayout {
+public final class ProcessLayout {
   /** A collection pauses all replicas of a process, for a time that grows with their number. */
-  static final int DEFAULT_REPLICAS_PER_PROCESS = 4;
+  public static final int DEFAULT_REPLICAS_PER_PROCESS = 4;
 
   private ProcessLayout() {}
 
   /** Returns the form that {@code --only} and {@code --members} take. */
-  static String joinNames(List<Principal> members) {
+  public static String joinNames(List<Principal> members) {
     return members.stream().map(Principal::toString).collect(Collectors.joining(","));
   }
 
