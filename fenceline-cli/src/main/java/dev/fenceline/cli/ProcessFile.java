@@ -29,7 +29,8 @@ import java.util.stream.Stream;
 
 /**
  * The pid file of a member's process. The process holds a lock on it while it runs the member, so a
- * pid that is read from a locked file has not been recycled. A second line, {@code stopped}, tells deploy/run-replicas that a replica has left a shared process on request.
+ * pid that is read from a locked file has not been recycled. A second line, {@code stopped}, tells
+ * deploy/run-replicas that a replica has left a shared process on request.
  */
 public final class ProcessFile {
   private static final String SUFFIX = ".pid";
@@ -134,7 +135,8 @@ public final class ProcessFile {
   }
 
   private static synchronized void appendLine(Path file, String line) throws IOException {
-    Objects.requireNonNull(OWNED_FILES.get(file)).write(StandardCharsets.US_ASCII.encode(line + "\n"));
+    Objects.requireNonNull(OWNED_FILES.get(file))
+        .write(StandardCharsets.US_ASCII.encode(line + "\n"));
   }
 
   private static synchronized void releaseFile(Path file) throws IOException {
@@ -200,7 +202,11 @@ public final class ProcessFile {
       if (!isLocked(channel, VALIDITY_POSITION, true)) {
         return Optional.empty();
       }
-      return Files.readString(file).lines().findFirst().map(Long::parseLong).flatMap(ProcessHandle::of);
+      return Files.readString(file)
+          .lines()
+          .findFirst()
+          .map(Long::parseLong)
+          .flatMap(ProcessHandle::of);
     } catch (NoSuchFileException exception) {
       return Optional.empty();
     } catch (IOException exception) {

@@ -89,7 +89,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
     RunDescription description = workloadOptions.createDescription(RunDescription.createRunId());
     ClientOptions clientOptions = driverOptions.createClientOptions();
     if (cpus.replicasPerProcess < 1) {
-      throw new ParameterException(command.commandLine(), "--replicas-per-process must be positive");
+      throw new ParameterException(
+          command.commandLine(), "--replicas-per-process must be positive");
     }
     ReportOptions.checkOutputFile(reportOptions.file);
     if (keptDirectory != null) {

@@ -79,7 +79,9 @@ final class FaultInjector {
         List<Principal> victims = selectVictims(target.cluster(), fault, events.size());
         String description =
             fault.name().toLowerCase(Locale.ROOT)
-                + (victims.size() == 1 || fault == Fault.KILL || fault == Fault.PAUSE ? " " + ProcessLayout.joinNames(victims) : "");
+                + (victims.size() == 1 || fault == Fault.KILL || fault == Fault.PAUSE
+                    ? " " + ProcessLayout.joinNames(victims)
+                    : "");
         double startSeconds = target.run().getElapsedSeconds();
         events
             .addObject()

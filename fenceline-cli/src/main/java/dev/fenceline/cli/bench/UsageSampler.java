@@ -66,7 +66,10 @@ final class UsageSampler {
       for (Principal member : cluster.listMembers()) {
         ProcessHandle process =
             member.role() == Role.COORDINATOR ? null : cluster.getProcess(member).orElse(null);
-        long kibibytes = process == null || !sampledPids.add(process.pid()) ? 0 : sampleProcess(member, process, isMeasured);
+        long kibibytes =
+            process == null || !sampledPids.add(process.pid())
+                ? 0
+                : sampleProcess(member, process, isMeasured);
         largestKibibytes =
             Math.max(largestKibibytes, member.role() == Role.REPLICA ? kibibytes : 0);
       }

@@ -329,7 +329,10 @@ public final class LocalCluster implements AutoCloseable {
       if (!ProcessFile.stopReplica(directory, replica, gracePeriod.isZero(), STOP_TIMEOUT)) {
         throw new IllegalStateException(
             "%s has not stopped within %d s. To kill its process, stop it together with %s."
-                .formatted(replica, STOP_TIMEOUT.toSeconds(), ProcessLayout.joinNames(listNeighbors(List.of(replica)))));
+                .formatted(
+                    replica,
+                    STOP_TIMEOUT.toSeconds(),
+                    ProcessLayout.joinNames(listNeighbors(List.of(replica)))));
       }
     }
   }

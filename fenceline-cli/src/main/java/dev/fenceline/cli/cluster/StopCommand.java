@@ -48,7 +48,8 @@ final class StopCommand implements Callable<Integer> {
                     ? "Stopped %d %s."
                         .formatted(processCount, processCount == 1 ? "process" : "processes")
                     : "Stopped %s. Still running in the shared process: %s."
-                        .formatted(ProcessLayout.joinNames(running), ProcessLayout.joinNames(neighbors)));
+                        .formatted(
+                            ProcessLayout.joinNames(running), ProcessLayout.joinNames(neighbors)));
       }
     }
     return 0;

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.IOException;
@@ -116,8 +117,8 @@ class SharedProcessIT {
         .getOutput();
 
     runCommand("member", "rotate", first, "--directory", root).getOutput();
-    await().atMost(TIMEOUT).until(() -> readReplica(first).get("pid").isNull());
-    assertOnlySecondRuns(pid);
+    await().atMost(TIMEOUT).until(() -> ProcessFile.findProcess(directory, first).isEmpty());
+    assertThat(readReplica(second).get("state").asText()).isEqualTo("ACTIVE");
     assertThat(directory.getLogFile(first)).content().contains(first + " is retired");
     assertThat(directory.getLogFile(second)).content().doesNotContain("stopping");
 
@@ -252,7 +253,11 @@ class SharedProcessIT {
   private JsonNode readReplica(Principal replica) {
     return runClusterCommand("status", bundle, "--json")
         .parseOutput()
-        .at("/replicas/" + replica.group());
+        .get("replicas")
+        .valueStream()
+        .filter(entry -> entry.get("group").asInt() == replica.group())
+        .findFirst()
+        .orElseThrow();
   }
 
   private Path getBundle(String host) {

@@ -42,6 +42,9 @@ public final class Ed25519Keyring implements Keyring {
 
   private static final ByteString IDENTITY_POINT = ByteString.fromHex("01" + "00".repeat(31));
 
+  /** The replicas of a process verify many of the same proofs: journal/shared-process.md. */
+  private static final SignatureCache REPLICA_SIGNATURES = new SignatureCache();
+
   private final Membership membership;
   private final Principal principal;
   private final @Nullable Signature signer;
@@ -51,7 +54,7 @@ public final class Ed25519Keyring implements Keyring {
   /** Initialized instances, so that each key is converted to its native form once. */
   private final Map<ByteString, Signature> verifiers = new ConcurrentHashMap<>();
 
-  private final SignatureCache validSignatures = new SignatureCache();
+  private final SignatureCache validSignatures;
 
   /** A null {@code privateKey} gives a keyring that only verifies. */
   public Ed25519Keyring(
@@ -66,6 +69,8 @@ public final class Ed25519Keyring implements Keyring {
     ClusterConfig config = membership.getConfig();
     this.membership = membership;
     this.principal = principal;
+    validSignatures =
+        principal.role() == Principal.Role.REPLICA ? REPLICA_SIGNATURES : new SignatureCache();
     this.signer = privateKey == null ? null : createSigner(privateKey);
     agreementFactory =
         () -> privateKey == null ? null : new X25519KeyAgreement(privateKey, config.clusterId());
