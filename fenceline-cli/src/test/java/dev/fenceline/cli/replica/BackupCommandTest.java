@@ -248,7 +248,7 @@ class BackupCommandTest {
         RocksStateStore store =
             RocksStateStore.open(
                 data,
-                new RocksStateStore.Options(1 << 20, 0, 0, 1, 0, 1 << 30),
+                new RocksStateStore.Options(1 << 20, 0, 0, 1, 0, 1 << 30, 0),
                 Runnable::run,
                 _ -> {})) {
       Checkpoint checkpoint = new Checkpoint(5);

@@ -70,7 +70,8 @@ public record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateSto
             config.getSetting(Setting.MIN_FREE_DISK_BYTES),
             (replica.index() + 1.0) / Quorums.GROUP_SIZE,
             (int) config.getSetting(Setting.STATE_THREAD_NICE),
-            heapBytes);
+            heapBytes,
+            replica.index());
     FileLog log = FileLog.open(directory, logOptions, environment.scheduler()::execute, onFailure);
     try {
       return new ReplicaStorage(

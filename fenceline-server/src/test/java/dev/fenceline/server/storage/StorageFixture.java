@@ -131,7 +131,7 @@ public final class StorageFixture implements Executor {
   public RocksStateStore openStore(DataDirectory data, long flushIntervalMs) throws IOException {
     return RocksStateStore.open(
         data,
-        new RocksStateStore.Options(1 << 20, flushIntervalMs, 0, 1, 0, 1 << 30),
+        new RocksStateStore.Options(1 << 20, flushIntervalMs, 0, 1, 0, 1 << 30, 0),
         this,
         failures::add);
   }

@@ -26,6 +26,9 @@ final class RocksOptions implements AutoCloseable {
 
   private static final long MIN_STATE_BLOB_BYTES = 1 << 10;
 
+  /** The trigger of a compaction for each replica index, so that few coincide in a group. */
+  private static final List<Integer> LEVEL0_FILE_COUNTS = List.of(12, 13, 14, 15, 9, 10, 11);
+
   private final Cache cache;
   private final BloomFilter filter = new BloomFilter(10);
   private final DBOptions databaseOptions;
@@ -34,6 +37,11 @@ final class RocksOptions implements AutoCloseable {
 
   /** Needs {@link #loadLibrary} first. */
   RocksOptions(long cacheBytes) {
+    this(cacheBytes, 0);
+  }
+
+  /** Needs {@link #loadLibrary} first. */
+  RocksOptions(long cacheBytes, int replicaIndex) {
     cache = new LRUCache(cacheBytes, 2, false, 0.6);
     databaseOptions =
         new DBOptions()
@@ -58,7 +66,7 @@ final class RocksOptions implements AutoCloseable {
     stateOptions =
         createFamilyOptions(createTableConfig().setFilterPolicy(filter).setPartitionFilters(true))
             // Each compaction of level 0 rewrites most of the next level, so it should be rare.
-            .setLevel0FileNumCompactionTrigger(12)
+            .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNTS.get(replicaIndex))
             .setLevel0SlowdownWritesTrigger(36)
             .setLevel0StopWritesTrigger(48)
             .setMemtablePrefixBloomSizeRatio(0.01)

@@ -50,6 +50,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    *     Replicas with different shares flush at different times, so a quorum is never delayed.
    * @param niceIncrement how far the priority of the store's and RocksDB's threads is lowered
    * @param heapBytes the size of the heap, with which the buffers for checkpoints grow
+   * @param replicaIndex selects the number of flushes between two compactions
    */
   public record Options(
       long cacheBytes,
@@ -57,7 +58,8 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
       long minFreeDiskBytes,
       double firstFlushShare,
       int niceIncrement,
-      long heapBytes) {}
+      long heapBytes,
+      int replicaIndex) {}
 
   /** Reads the usable bytes of a volume. */
   interface FreeSpaceReader {
@@ -98,7 +100,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     this.scheduler = scheduler;
     flushShare = options.firstFlushShare;
     volume = Files.getFileStore(data.getPath());
-    rocksOptions = new RocksOptions(options.cacheBytes);
+    rocksOptions = new RocksOptions(options.cacheBytes, options.replicaIndex);
     directory = new StateDirectory(data.getStatePath(), rocksOptions);
     database = openInBackground(directory, options.niceIncrement);
     checkpointWriter = createCheckpointWriter();

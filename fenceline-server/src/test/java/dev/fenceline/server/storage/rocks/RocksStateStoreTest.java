@@ -220,7 +220,7 @@ class RocksStateStoreTest {
     }
     Files.delete(data.getStatePath().resolve("current"));
     RocksStateStore.Options options =
-        new RocksStateStore.Options(1 << 20, 0, isDiskFull ? Long.MAX_VALUE : 0, 1, 0, 1 << 30);
+        new RocksStateStore.Options(1 << 20, 0, isDiskFull ? Long.MAX_VALUE : 0, 1, 0, 1 << 30, 0);
 
     try (RocksStateStore store = RocksStateStore.open(data, options, fixture, _ -> {})) {
       assertThat(path.resolve("state.damaged")).isNotEmptyDirectory();
@@ -274,7 +274,7 @@ class RocksStateStoreTest {
   @Test
   void reportsANearlyFullDisk() throws IOException {
     RocksStateStore.Options options =
-        new RocksStateStore.Options(1 << 20, 0, Long.MAX_VALUE, 1, 0, 1 << 30);
+        new RocksStateStore.Options(1 << 20, 0, Long.MAX_VALUE, 1, 0, 1 << 30, 0);
     try (RocksStateStore store = RocksStateStore.open(data, options, fixture, _ -> {})) {
       assertThat(store.isNearlyFull()).isTrue();
     }
@@ -357,7 +357,7 @@ class RocksStateStoreTest {
   private long measureCompactionOutputBytes(long pendingWriteBytes, int valueBytes, String suffix)
       throws IOException {
     var options =
-        new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, MIN_FREE_BYTES, 1, 0, 1 << 30);
+        new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, MIN_FREE_BYTES, 1, 0, 1 << 30, 0);
     try (RocksStateStore store =
         RocksStateStore.open(data, options, fixture, fixture.failures::add, _ -> FREE_DISK_BYTES)) {
       for (int sequence = 1; sequence <= 11; sequence++) {
