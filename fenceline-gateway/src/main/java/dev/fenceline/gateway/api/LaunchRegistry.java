@@ -9,9 +9,9 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.json.EffectJson;
-import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.effect.EffectList;
 import dev.fenceline.protocol.runtime.Scheduler;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -292,13 +292,22 @@ final class LaunchRegistry {
     }
   }
 
+  /** Hashes the client's encoding, which is equal for equal effects and contains no date. */
   private static ByteString computeEffectDigest(Decision launch) {
     MessageDigest digest = Digests.startDigest(Digests.Domain.PART);
     for (BranchId branchId : launch.getBranchIds()) {
-      digest.update(
-          Json.formatBytes(EffectJson.formatEffects(launch.getBranch(branchId).effects())));
+      EffectList effects = EffectList.copyOf(launch.getBranch(branchId).effects());
+      appendWithLength(digest, effects.getPartIndexes());
+      for (byte[] part : effects.getParts()) {
+        appendWithLength(digest, part);
+      }
     }
     return ByteString.copyFrom(digest.digest());
+  }
+
+  private static void appendWithLength(MessageDigest digest, byte[] bytes) {
+    digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(bytes.length).array());
+    digest.update(bytes);
   }
 
   private static DecisionId getKey(Decision launch) {

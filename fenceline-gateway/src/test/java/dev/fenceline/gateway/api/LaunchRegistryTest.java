@@ -112,6 +112,26 @@ class LaunchRegistryTest {
     assertThat(registry.listLaunches(id)).hasSize(8).containsAll(launches.subList(0, 3));
   }
 
+  @Test
+  void detectsARepetitionOnAnotherDateOnlyForEqualEffectsInEqualOrder() {
+    Effect first = new Effect.AcquireLease("T01/quay/berth-1", 0, 1, "call");
+    Effect second = new Effect.AcquireLease("T01/quay/berth-2", 0, 1, "call");
+    Decision launch = addLaunchOnDay(0, Branch.of(first, second));
+
+    assertThat(registry.isRepetition(launch, addLaunchOnDay(1, Branch.of(first, second)))).isTrue();
+    assertThat(
+            List.of(
+                addLaunchOnDay(1, Branch.of(second, first)),
+                addLaunchOnDay(1, Branch.of(first), Branch.of(second)),
+                addLaunchOnDay(1, Branch.of(first))))
+        .noneMatch(other -> registry.isRepetition(launch, other));
+  }
+
+  private Decision addLaunchOnDay(int dayIndex, Branch... branches) {
+    var id = new DecisionId("T01/quay", dayIndex * 86_400L, "call");
+    return registry.addLaunch(100, () -> client.launch(id, List.of(branches)));
+  }
+
   private Decision addLaunch(String name) {
     var id = new DecisionId("T01/quay", 0, name);
     return registry.addLaunch(REQUEST_BYTES, () -> client.launch(id, List.of(createBranch(name))));
