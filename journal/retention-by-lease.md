@@ -24,7 +24,7 @@ Only the last layout was built.
 | By date, as before | A search by name takes up to 400 lookups. |
 | By expiry, in intervals of growing length | Still 8 to 14 lookups. |
 | By retention date, with an index by name | One more row and change-index row for each decision, and the index needs single deletions anyway. |
-| **By name** | Single deletions instead of a range, and no Bloom filter for each date: every new decision costs one lookup in the store. |
+| **By name** | Single deletions instead of a range, and no Bloom filter for each date: every new decision cost one lookup in the store, until [a filter of all names](decision-cost.md) was added. |
 
 A compaction filter would delete for free, but replicas must have equal rows. A sweep on the store's thread would depend on which checkpoints are visible there.
 So the engine sweeps, over a view that merges the store with its unstored checkpoints. Deletion is only physical: a row is absent from the moment that its retention date is pruned.

@@ -137,12 +137,16 @@ final class Authorizer {
     }
   }
 
-  /** Verifies a result under a receipt whose proof the block's validation has checked. */
-  Result verifyResult(CommitProof proof, Receipt receipt, IncludedResult included)
+  /** Requires the first receipt of a proof that the block's validation has checked. */
+  CertificateVerifier.ResultVerifier createResultVerifier(CommitProof proof, Receipt receipt) {
+    return verifier.createResultVerifier(proof, receipt);
+  }
+
+  Result verifyResult(CertificateVerifier.ResultVerifier block, IncludedResult included)
       throws RefusalException {
     try {
-      admitReceipt(receipt);
-      return verifier.verifyResult(proof, receipt, included);
+      admitReceipt(block.getReceipt());
+      return block.verifyResult(included);
     } catch (InvalidCertificateException exception) {
       throw createProofRefusal(ReasonCode.FIELD_RESULT, exception);
     }

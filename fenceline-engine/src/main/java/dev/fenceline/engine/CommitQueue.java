@@ -1,9 +1,9 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.engine.state.LongKeyHeap;
 import dev.fenceline.protocol.effect.EffectCursor;
 import java.util.Collection;
 import java.util.NavigableSet;
-import java.util.PriorityQueue;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +41,9 @@ final class CommitQueue {
   }
 
   /** Most holds never queue a commit, so they share this queue, which stays empty. */
-  private static final PriorityQueue<QueuedChain> NO_CHAINS = new PriorityQueue<>(1);
+  private static final LongKeyHeap<QueuedChain> NO_CHAINS = new LongKeyHeap<>();
 
-  private PriorityQueue<QueuedChain> chains = NO_CHAINS;
+  private LongKeyHeap<QueuedChain> chains = NO_CHAINS;
 
   /** Only claims need it, so it exists only while {@link #findOldestAdmission} is being called. */
   private @Nullable NavigableSet<Long> admittedTimestamps;
@@ -63,24 +63,23 @@ final class CommitQueue {
   }
 
   long getCommitCount() {
-    return chains.size() + (backlog == null ? 0 : backlog.getCommitCount());
+    return chains.getSize() + (backlog == null ? 0 : backlog.getCommitCount());
   }
 
   /** Returns whether there is a commit, and the first is in memory. */
   boolean isFirstInMemory() {
-    return !chains.isEmpty() && chains.element().timestamp() == getLowestTimestamp();
+    return !chains.isEmpty() && chains.getLowestKey() == getLowestTimestamp();
   }
 
   /** Returns a view of the chains in memory, in no particular order. */
   Collection<QueuedChain> listChains() {
-    return chains;
+    return chains.listElements();
   }
 
   /** Requires a queue that is not empty. */
   long getLowestTimestamp() {
     return Math.min(
-        chains.isEmpty() ? Long.MAX_VALUE : chains.element().timestamp(),
-        backlog == null ? Long.MAX_VALUE : backlog.getFirstTimestamp());
+        chains.getLowestKey(), backlog == null ? Long.MAX_VALUE : backlog.getFirstTimestamp());
   }
 
   /** Returns the sum of the queued ledger lines, which may wrap. */
@@ -99,12 +98,12 @@ final class CommitQueue {
 
   void addChain(Commit commit, ResolvedEffect chain) {
     if (chains.isEmpty()) {
-      chains = new PriorityQueue<>(4);
+      chains = new LongKeyHeap<>();
     }
     QueuedChain queued = QueuedChain.summarizeChain(commit, chain);
-    chains.add(queued);
+    chains.addElement(queued.timestamp, queued);
     addToSums(queued, 1);
-    if (admittedTimestamps != null && ++unqueriedChainCount > chains.size()) {
+    if (admittedTimestamps != null && ++unqueriedChainCount > chains.getSize()) {
       admittedTimestamps = null;
     }
     if (admittedTimestamps != null) {
@@ -114,14 +113,14 @@ final class CommitQueue {
 
   /** Removes the chain with the lowest commit timestamp. Requires {@link #isFirstInMemory}. */
   QueuedChain removeFirst() {
-    QueuedChain removed = chains.remove();
+    QueuedChain removed = chains.removeFirst();
     subtractChain(removed);
     return removed;
   }
 
   /** Requires a chain in memory. It is fastest for the first one. */
   void removeChain(QueuedChain removed) {
-    chains.remove(removed);
+    chains.removeElement(removed.timestamp, removed);
     subtractChain(removed);
   }
 
@@ -145,7 +144,7 @@ final class CommitQueue {
     }
     if (admittedTimestamps == null) {
       admittedTimestamps = new TreeSet<>();
-      for (QueuedChain queued : chains) {
+      for (QueuedChain queued : listChains()) {
         admittedTimestamps.add(queued.commit().admittedTimestamp);
       }
     }

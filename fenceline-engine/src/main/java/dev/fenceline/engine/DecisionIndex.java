@@ -79,7 +79,7 @@ final class DecisionIndex {
   }
 
   static RowKey createDecisionId(long date, ByteString serializedDecision) {
-    byte[] key = KeySpace.DECISION.startKey(date, serializedDecision.size()).array();
+    byte[] key = KeySpace.DECISION.createKey(date, serializedDecision.size());
     serializedDecision.copyTo(key, key.length - serializedDecision.size());
     return new RowKey(key);
   }
@@ -235,7 +235,8 @@ final class DecisionIndex {
   }
 
   boolean isDeclined(ParsedAttempt attempt, RowKey decisionId) {
-    return !datedRows.getRow(DatedDecisionRows.createDeclineKey(attempt)).isEmpty()
+    return (datedRows.hasDate(attempt.getDate())
+            && !datedRows.getRow(DatedDecisionRows.createDeclineKey(attempt)).isEmpty())
         || (rules.retainsCommitsByLeaseEnd() && findRelease(attempt, getRow(decisionId)) != null);
   }
 

@@ -47,10 +47,14 @@ final class ForeignResults {
   }
 
   private void applyVotes(CertifiedResults results, List<ParallelAttempts.Settled> verdicts) {
+    if (results.getVotesCount() == 0) {
+      return;
+    }
     Receipt receipt = parseFirstReceipt(results.getProof());
+    var block = state.authorizer.createResultVerifier(results.getProof(), receipt);
     for (IncludedResult included : results.getVotesList()) {
       try {
-        Result result = state.authorizer.verifyResult(results.getProof(), receipt, included);
+        Result result = state.authorizer.verifyResult(block, included);
         ParallelAttempts.Settled settled =
             result.hasVote()
                 ? parallelAttempts.addVote(receipt.getGroup(), result.getVote())
@@ -66,14 +70,16 @@ final class ForeignResults {
 
   /** Applies every valid verdict, and then throws the last refusal of any other. */
   void applyVerdicts(Principal sender, CertifiedResults results) throws RefusalException {
+    if (results.getVerdictsCount() == 0) {
+      return;
+    }
     Receipt receipt = parseFirstReceipt(results.getProof());
+    var block = state.authorizer.createResultVerifier(results.getProof(), receipt);
     RefusalException refusal = null;
     for (IncludedResult included : results.getVerdictsList()) {
       try {
         settlements.settleVerdict(
-            sender,
-            receipt,
-            state.authorizer.verifyResult(results.getProof(), receipt, included).getVerdict());
+            sender, receipt, state.authorizer.verifyResult(block, included).getVerdict());
       } catch (RefusalException exception) {
         refusal = exception;
       }

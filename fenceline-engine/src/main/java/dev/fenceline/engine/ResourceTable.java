@@ -116,7 +116,9 @@ final class ResourceTable {
   private static void checkNewNames(ResolvedPart part) throws RefusalException {
     for (ResolvedEffect effect : part.effects) {
       Resource resource = effect.resource;
+      // The version alone usually decides, without the cache misses of the resource's queue.
       if (effect.previous == null
+          && resource.version == 0
           && resource.getCommittedVersion() == 0
           && acceptsMissingResource(effect)) {
         Optional<Reason> error = AmbiguousNames.describeNewResource(resource.getName());

@@ -8,12 +8,10 @@ import dev.fenceline.protocol.wire.ExpiringRecord;
 import dev.fenceline.protocol.wire.ExpiringRecordsRow;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +32,7 @@ public final class ExpiringRecords {
   }
 
   private final Map<RowKey, Entry> entries = new HashMap<>();
-  private final PriorityQueue<Entry> expiryQueue =
-      new PriorityQueue<>(Comparator.comparingLong(Entry::expiryMs));
+  private final LongKeyHeap<Entry> expiryQueue = new LongKeyHeap<>();
   private final Int2IntOpenHashMap countsByOwner = new Int2IntOpenHashMap();
   private final SharedCapacity<Integer> bytesByOwner =
       new SharedCapacity<>(LIMIT_BYTES, RESERVE_BYTES);
@@ -77,8 +74,8 @@ public final class ExpiringRecords {
   }
 
   public void removeExpired(long nowMs) {
-    while (!expiryQueue.isEmpty() && expiryQueue.element().expiryMs() <= nowMs) {
-      Entry entry = expiryQueue.remove();
+    while (!expiryQueue.isEmpty() && expiryQueue.getLowestKey() <= nowMs) {
+      Entry entry = expiryQueue.removeFirst();
       entries.remove(entry.key());
       countsByOwner.addTo(entry.owner(), -1);
       bytesByOwner.addUsage(entry.owner(), -entry.getByteCount());
@@ -118,7 +115,7 @@ public final class ExpiringRecords {
     if (entries.putIfAbsent(entry.key(), entry) != null) {
       return false;
     }
-    expiryQueue.add(entry);
+    expiryQueue.addElement(entry.expiryMs(), entry);
     countsByOwner.addTo(entry.owner(), 1);
     bytesByOwner.addUsage(entry.owner(), entry.getByteCount());
     return true;

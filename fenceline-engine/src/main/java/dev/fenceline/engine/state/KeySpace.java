@@ -78,7 +78,15 @@ public enum KeySpace {
 
   /** Returns the key for a non-negative number. */
   public byte[] createKey(long number) {
-    return startKey(number, 0).array();
+    return createKey(number, 0);
+  }
+
+  /** Returns the key for {@code number}, followed by {@code suffixLength} zero bytes. */
+  public byte[] createKey(long number, int suffixLength) {
+    byte[] key = new byte[1 + Long.BYTES + suffixLength];
+    key[0] = prefix;
+    NUMBERS.set(key, 1, number);
+    return key;
   }
 
   /** Returns the key for a resource name and a signed number. */
@@ -113,7 +121,7 @@ public enum KeySpace {
 
   /** Returns a buffer that holds the key for {@code number}, with room for a suffix. */
   public ByteBuffer startKey(long number, int suffixLength) {
-    return ByteBuffer.allocate(9 + suffixLength).put(prefix).putLong(number);
+    return ByteBuffer.wrap(createKey(number, suffixLength)).position(1 + Long.BYTES);
   }
 
   /** Returns the rows of a space that is keyed by a number alone, in ascending order. */

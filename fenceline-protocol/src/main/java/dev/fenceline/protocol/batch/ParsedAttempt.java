@@ -276,7 +276,8 @@ public final class ParsedAttempt {
   }
 
   static @Nullable GroupFence findFence(Attempt attempt, int group) {
-    for (GroupFence fence : attempt.getFencesList()) {
+    for (int index = 0; index < attempt.getFencesCount(); index++) {
+      GroupFence fence = attempt.getFences(index);
       if (fence.getGroup() == group) {
         return fence;
       }

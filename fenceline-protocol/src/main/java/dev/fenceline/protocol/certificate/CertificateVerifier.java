@@ -12,7 +12,7 @@ import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
-import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.crypto.MerklePathVerifier;
 import dev.fenceline.protocol.crypto.SignedStatement;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
@@ -201,18 +201,49 @@ public final class CertificateVerifier {
   /** Verifies one result under the receipt that {@link #verifyProof} returned for {@code proof}. */
   public Result verifyResult(CommitProof proof, Receipt receipt, IncludedResult included)
       throws InvalidCertificateException {
-    if (!MerkleTree.isIncluded(included, receipt.getResultCount(), receipt.getResultsRoot())) {
-      throw new InvalidCertificateException(ReasonCode.MERKLE_PATH_INVALID);
+    return new ResultVerifier(proof, receipt).verifyResult(included);
+  }
+
+  /** Like {@link #verifyResult}, but faster for several results in the order of their indexes. */
+  public ResultVerifier createResultVerifier(CommitProof proof, Receipt receipt) {
+    return new ResultVerifier(proof, receipt);
+  }
+
+  /** Verifies the results of one block. Not thread-safe. */
+  public final class ResultVerifier {
+    private final CommitProof proof;
+    private final Receipt receipt;
+    private final MerklePathVerifier paths;
+    private @Nullable Receipt signedReceipt;
+
+    private ResultVerifier(CommitProof proof, Receipt receipt) {
+      this.proof = proof;
+      this.receipt = receipt;
+      paths = new MerklePathVerifier(receipt.getResultCount(), receipt.getResultsRoot());
     }
-    try {
-      Result result = Result.parseFrom(included.getResult());
-      Receipt signed = proof.getReceiptsCount() == 1 ? receipt : Restores.parseSignedReceipt(proof);
-      Restores.checkResult(Restores.isProvisional(signed) ? signed : receipt, result.getKindCase());
-      checkHomeGroup(receipt, result);
-      return result;
-    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
-      throw new InvalidCertificateException(
-          ReasonCode.RESULT_MALFORMED, Reason.fromException(exception));
+
+    public Receipt getReceipt() {
+      return receipt;
+    }
+
+    public Result verifyResult(IncludedResult included) throws InvalidCertificateException {
+      if (!paths.isIncluded(included)) {
+        throw new InvalidCertificateException(ReasonCode.MERKLE_PATH_INVALID);
+      }
+      try {
+        Result result = Result.parseFrom(included.getResult());
+        if (signedReceipt == null) {
+          signedReceipt =
+              proof.getReceiptsCount() == 1 ? receipt : Restores.parseSignedReceipt(proof);
+        }
+        Restores.checkResult(
+            Restores.isProvisional(signedReceipt) ? signedReceipt : receipt, result.getKindCase());
+        checkHomeGroup(receipt, result);
+        return result;
+      } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
+        throw new InvalidCertificateException(
+            ReasonCode.RESULT_MALFORMED, Reason.fromException(exception));
+      }
     }
   }
 

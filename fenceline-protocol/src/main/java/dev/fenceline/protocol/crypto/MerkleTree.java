@@ -2,10 +2,8 @@ package dev.fenceline.protocol.crypto;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.fenceline.protocol.wire.IncludedResult;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The Merkle tree of RFC 9162 over a block's results. An empty tree's root is 32 zero bytes. */
@@ -70,35 +68,5 @@ public final class MerkleTree {
       }
     }
     return UnsafeByteOperations.unsafeWrap(path, 0, length);
-  }
-
-  /** Returns whether {@code included} is a leaf of the tree with this root and leaf count. */
-  public static boolean isIncluded(IncludedResult included, int leafCount, ByteString root) {
-    int index = included.getIndex();
-    if (index < 0 || index >= leafCount) {
-      return false;
-    }
-    byte[] path = ByteStrings.getArray(included.getMerklePath());
-    byte[] hash = new byte[SIZE];
-    hashLeaf(ByteStrings.getArray(included.getResult()), hash, 0);
-    int offset = 0;
-    for (int lastIndex = leafCount - 1; lastIndex > 0; lastIndex >>= 1, index >>= 1) {
-      if ((index ^ 1) <= lastIndex) {
-        if (offset + SIZE > path.length) {
-          return false;
-        }
-        hashParent(hash, path, offset, (index & 1) == 0);
-        offset += SIZE;
-      }
-    }
-    return offset == path.length && Arrays.equals(hash, ByteStrings.getArray(root));
-  }
-
-  /** Replaces {@code hash} by the hash of its parent, given the sibling at {@code offset}. */
-  private static void hashParent(byte[] hash, byte[] path, int offset, boolean isLeftChild) {
-    MessageDigest digest = Digests.startDigest(Digests.Domain.MERKLE_NODE);
-    digest.update(isLeftChild ? hash : path, isLeftChild ? 0 : offset, SIZE);
-    digest.update(isLeftChild ? path : hash, isLeftChild ? offset : 0, SIZE);
-    Digests.finishDigest(digest, hash, 0);
   }
 }

@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.wire.IncludedResult;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,9 +33,7 @@ final class MerkleTreeTest {
                 .setResult(leaves.get(index))
                 .setMerklePath(tree.getPath(index));
         for (int claimedIndex = -1; claimedIndex <= leafCount; claimedIndex++) {
-          assertThat(
-                  MerkleTree.isIncluded(
-                      included.setIndex(claimedIndex).build(), leafCount, tree.getRoot()))
+          assertThat(isIncluded(included.setIndex(claimedIndex).build(), leafCount, tree.getRoot()))
               .isEqualTo(claimedIndex == index);
         }
         included.setIndex(index);
@@ -41,7 +41,7 @@ final class MerkleTreeTest {
             List.of(
                 included.clone().setResult(ByteString.copyFromUtf8("other")),
                 included.clone().setMerklePath(tree.getPath(index).concat(tree.getRoot())))) {
-          assertThat(MerkleTree.isIncluded(altered.build(), leafCount, tree.getRoot())).isFalse();
+          assertThat(isIncluded(altered.build(), leafCount, tree.getRoot())).isFalse();
         }
       }
     }
@@ -53,9 +53,40 @@ final class MerkleTreeTest {
     ByteString children =
         computeRoot(leaves.subList(0, 1)).concat(computeRoot(leaves.subList(1, 2)));
     assertThat(
-            MerkleTree.isIncluded(
+            isIncluded(
                 IncludedResult.newBuilder().setResult(children).build(), 1, computeRoot(leaves)))
         .isFalse();
+  }
+
+  @Test
+  void answersEachPathAsIfItWereTheFirst() {
+    Random random = new Random(1);
+    for (int leafCount = 2; leafCount <= 40; leafCount++) {
+      List<ByteString> leaves = createLeaves(leafCount);
+      MerkleTree tree = new MerkleTree(leaves);
+      MerklePathVerifier verifier = new MerklePathVerifier(leafCount, tree.getRoot());
+      for (int step = 0; step < 2_000; step++) {
+        int index = random.nextInt(leafCount);
+        byte[] path = tree.getPath(index).toByteArray();
+        IncludedResult.Builder included =
+            IncludedResult.newBuilder().setIndex(index).setResult(leaves.get(index));
+        int alteration = random.nextInt(10);
+        switch (alteration) {
+          case 0 -> path[random.nextInt(path.length)] ^= 1;
+          case 1 -> path = Arrays.copyOf(path, path.length - Digests.SIZE);
+          case 2 -> path = Arrays.copyOf(path, path.length + Digests.SIZE);
+          case 3 -> included.setResult(leaves.get((index + 1) % leafCount));
+          case 4 -> included.setIndex((index + 1) % leafCount);
+          default -> {}
+        }
+        included.setMerklePath(ByteString.copyFrom(path));
+        assertThat(verifier.isIncluded(included.build())).isEqualTo(alteration > 4);
+      }
+    }
+  }
+
+  private static boolean isIncluded(IncludedResult included, int leafCount, ByteString root) {
+    return new MerklePathVerifier(leafCount, root).isIncluded(included);
   }
 
   private static List<ByteString> createLeaves(int count) {

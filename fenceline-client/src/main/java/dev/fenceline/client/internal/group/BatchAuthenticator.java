@@ -79,8 +79,9 @@ final class BatchAuthenticator {
           "result count=%d; expected %d".formatted(reply.getResultsCount(), submissions.size()));
     }
     List<Result> results = new ArrayList<>(submissions.size());
+    var block = verifier.createResultVerifier(reply.getProof(), receipt);
     for (int index = 0; index < submissions.size(); index++) {
-      Result result = verifier.verifyResult(reply.getProof(), receipt, reply.getResults(index));
+      Result result = block.verifyResult(reply.getResults(index));
       if (!submissions.get(index).isAnsweredBy(result, batch.signed.digest(), index)) {
         throw new InvalidCertificateException(
             "the result at index " + index + " names another request");
