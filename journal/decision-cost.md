@@ -69,7 +69,7 @@ Three coordinators ramped to the offered rate in 55 or 80 s. The last 17 s were 
 | 9,600/s | 5,078 | 2.6 | 70 | 12 | 9.5 | 2.2 |
 
 All three refused decisions. The second committed 6,200 to 7,100/s in the sampled seconds 80 to 100, and then fell to 2,600/s while compactions ran.
-In the third, execution took 28%: applying other groups' votes 8.1, results 4.2, casting votes 3.6 and single-group commits 3.2.
+In the third, execution took 29%: applying other groups' votes 8.1, results 4.2, casting votes 3.6 and single-group commits 3.2.
 Signature checks took 9.6%, launches 6.6%, sockets 6.3% and parsing 4.9%. No class of the engine has more than 2.1%.
 
 ## What remains
@@ -77,5 +77,5 @@ Signature checks took 9.6%, launches 6.6%, sockets 6.3% and parsing 4.9%. No cla
 | design | why it was not built |
 | --- | --- |
 | Apply a queued commit's resources together | A reservation on one resource would then delay reads and delivery of the commit's other resources, and through their queues those of the whole group. |
-| Later results of a commit omit its part | A commit has 2.5 `Applied` results in the first recording, and each repeats the part: they are 76% of the bytes of results. It changes the format for every consumer, proof and restore. |
+| Later results of a commit omit its part | Each `Applied` result of a queued commit repeats its part. In the first recording, `Applied` results are 76% of the bytes of results. It changes the format for every consumer, proof and restore. |
 | Reservations, holds and queues in arrays | A reserved effect is about 6 objects, which a later block reads after they have left the cache. Those classes take about 7% of the local terminal, so that is the bound. |
