@@ -75,7 +75,7 @@ public enum Setting {
   SNAPSHOT_RETAINED_CHECKPOINTS(8, 2, 1024),
   SNAPSHOT_CHUNK_BYTES(256 << 10, 256, 1 << 20),
   // The rate at which a replica reads its state for all snapshot recipients together.
-  SNAPSHOT_BYTES_PER_SECOND(32 << 20, 8 << 20, 1L << 34),
+  SNAPSHOT_BYTES_PER_SECOND(160 << 20, 8 << 20, 1L << 34),
 
   // Clients.
   LAUNCH_LINGER_MS(80, 0, 1_000),

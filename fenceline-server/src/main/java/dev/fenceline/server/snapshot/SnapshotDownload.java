@@ -33,6 +33,9 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int MAX_WRITING_CHUNKS = 8;
 
+  /** While this many chunks are pending, a slower peer may still vouch for their last page. */
+  private static final int MIN_AMPLE_CHUNK_COUNT = Pin.CHUNKS_PER_PAGE * 3 / 4;
+
   /** At 0.5 Mbit/s, 6 sources take up to 226 s for a chunk of the maximum size each. */
   private static final long SHARED_LINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(240);
 
@@ -65,6 +68,9 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
 
   /** The sources that have lost a request since the last progress. */
   private final BitSet sourcesWithLoss = new BitSet();
+
+  /** The peers that have been asked for {@link #page}. */
+  private final BitSet pageRequestPeers = new BitSet();
 
   /** Used only by background work. */
   private final CertificateVerifier verifier;
@@ -305,21 +311,38 @@ final class SnapshotDownload<T extends StateStore.RowWriter> {
       onComplete.accept(Objects.requireNonNull(target), Objects.requireNonNull(writer));
       return;
     }
-    // Waiting for the page's first chunks gives slower peers the time to vouch for it too.
+    // The peers compute the next page while this one's chunks move.
     if (accepted != null
         && !accepted.getNextKey().isEmpty()
-        && pendingChunks.size() < Pin.CHUNKS_PER_PAGE * 3 / 4) {
+        && pendingChunks.size() < Pin.CHUNKS_PER_PAGE + MIN_AMPLE_CHUNK_COUNT) {
       previousPage = page;
       page = new ManifestPage(accepted.getNextKey());
-      peers.listIndexes().forEach(this::requestPage);
+      pageRequestPeers.clear();
+    }
+    for (int index : peers.listIndexes()) {
+      if (!pageRequestPeers.get(index) && selectPage(index) == page) {
+        requestPage(index);
+      }
     }
     requestChunks();
   }
 
   private void requestPage(int peerIndex) {
-    if (!page.hasManifest(peerIndex)) {
-      peers.sendMessage(peerIndex, scope.createMessage().setManifestRequest(page.getFromKey()));
+    ManifestPage selected = selectPage(peerIndex);
+    if (!selected.hasManifest(peerIndex)) {
+      pageRequestPeers.set(peerIndex, selected == page);
+      peers.sendMessage(peerIndex, scope.createMessage().setManifestRequest(selected.getFromKey()));
     }
+  }
+
+  /** A peer abandons its page for the next request, so a slower one first gets time to finish. */
+  private ManifestPage selectPage(int peerIndex) {
+    return previousPage != null
+            && !previousPage.hasManifest(peerIndex)
+            && !pageRequestPeers.get(peerIndex)
+            && pendingChunks.size() >= MIN_AMPLE_CHUNK_COUNT
+        ? previousPage
+        : page;
   }
 
   private void requestChunks() {

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.SnapshotChunk;
 import dev.fenceline.protocol.wire.SnapshotManifest;
 import dev.fenceline.protocol.wire.SnapshotMessage;
 import dev.fenceline.server.storage.StateStore;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ final class SnapshotServer {
   /** Each requester has one queue for its manifest and one for its chunks. */
   private static final int QUEUE_COUNT = 2 * Quorums.GROUP_SIZE;
 
+  /** Only a read for a manifest has a digest. */
   private record ChunkRead(ChunkCodec.EncodedChunk encoded, ByteString digest) {}
 
   private final Scheduler scheduler;
@@ -151,6 +154,7 @@ final class SnapshotServer {
     readChunk(
         pin,
         cursor,
+        ChunkCodec::computeDigest,
         read -> {
           if (cursor.equals(pin.getManifestCursor())) {
             pin.addToManifest(read.encoded, read.digest);
@@ -163,12 +167,13 @@ final class SnapshotServer {
     readChunk(
         pin,
         pin.takeChunkKey(),
+        _ -> ByteString.EMPTY,
         read ->
             peers.sendMessage(
                 requesterIndex, pin.getScope().createMessage().setChunk(read.encoded.chunk())));
   }
 
-  private void readChunk(Pin pin, ByteString fromKey, Consumer<ChunkRead> onRead) {
+  private void readChunk(Pin pin, ByteString fromKey, Function<SnapshotChunk, ByteString> computeDigest, Consumer<ChunkRead> onRead) {
     SnapshotScope scope = pin.getScope();
     StateReader state = scope.isHistory() ? store : checkpoints.getView(pin);
     long startNanos = scheduler.getMonotonicNanos();
@@ -177,7 +182,7 @@ final class SnapshotServer {
         () -> {
           ChunkCodec.EncodedChunk encoded = ScopedRows.readChunk(state, scope, fromKey, chunkBytes);
           if (encoded != null) {
-            result.set(new ChunkRead(encoded, ChunkCodec.computeDigest(encoded.chunk())));
+            result.set(new ChunkRead(encoded, computeDigest.apply(encoded.chunk())));
           }
         },
         () -> {

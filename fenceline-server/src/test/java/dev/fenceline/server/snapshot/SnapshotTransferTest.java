@@ -18,7 +18,11 @@ import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +66,25 @@ class SnapshotTransferTest {
               sender == 6 ? null : sender == 1 || sender == 2 ? applyLie(lie, message) : message;
       assertInstallsLatestState(30);
     }
+  }
+
+  @Test
+  void requestsTheNextManifestPageBeforeAnyChunkArrives() {
+    Map<Integer, Set<ByteString>> pageKeys = new TreeMap<>();
+    group.filter =
+        (sender, recipient, message) -> {
+          if (message.hasManifestRequest()) {
+            pageKeys
+                .computeIfAbsent(recipient, _ -> new HashSet<>())
+                .add(message.getManifestRequest());
+          }
+          return message.hasChunk() || (sender == 6 && message.hasManifest()) ? null : message;
+        };
+    group.transfers.getFirst().requestSnapshot(0);
+    group.runSeconds(2);
+
+    // Peer 6 has not finished the first page, which another request would make it abandon.
+    assertThat(pageKeys.values().stream().map(Set::size)).containsExactly(2, 2, 2, 2, 2, 1);
   }
 
   @Test
