@@ -173,7 +173,11 @@ final class SnapshotServer {
                 requesterIndex, pin.getScope().createMessage().setChunk(read.encoded.chunk())));
   }
 
-  private void readChunk(Pin pin, ByteString fromKey, Function<SnapshotChunk, ByteString> computeDigest, Consumer<ChunkRead> onRead) {
+  private void readChunk(
+      Pin pin,
+      ByteString fromKey,
+      Function<SnapshotChunk, ByteString> computeDigest,
+      Consumer<ChunkRead> onRead) {
     SnapshotScope scope = pin.getScope();
     StateReader state = scope.isHistory() ? store : checkpoints.getView(pin);
     long startNanos = scheduler.getMonotonicNanos();

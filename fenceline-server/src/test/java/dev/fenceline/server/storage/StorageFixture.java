@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fenceline.consensus.ConsensusEncoding;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockData;
@@ -33,6 +35,7 @@ public final class StorageFixture implements Executor {
   public static final ByteString CLUSTER_ID = ByteString.copyFromUtf8("0123456789abcdef");
   public static final Principal REPLICA = Principal.ofReplica(3, 5);
   public static final int SEGMENT_BYTES = 16 << 10;
+  public static final byte[] BLOB_ROW_KEY = StateReader.createSequenceKey((byte) 3, 0);
 
   private static final List<ByteString> BLOCK_HASHES = new ArrayList<>(List.of(ByteString.EMPTY));
 
@@ -110,6 +113,18 @@ public final class StorageFixture implements Executor {
     try (Stream<Path> files = Files.walk(directory)) {
       return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
     }
+  }
+
+  /** Returns bytes that no compression shrinks, so that a test knows the size of its files. */
+  public static byte[] createRandomBytes(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    new Random(byteCount).nextBytes(bytes);
+    return bytes;
+  }
+
+  /** Writes a row for which the next flush creates a blob file. */
+  public static void writeBlobRow(Checkpoint.Writer writer) {
+    writer.put(BLOB_ROW_KEY, createRandomBytes(4 << 20));
   }
 
   public static void flipBit(Path file, int offset) throws IOException {

@@ -7,11 +7,15 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Bounds what the garbage collection of a column family's blob files writes. A compaction copies
- * the live values of the oldest files, whose share is the age cutoff, before it deletes any.
+ * Bounds the number of a column family's blob files, and what their garbage collection writes. A
+ * compaction copies the live values of the oldest files, whose share is the age cutoff, before it
+ * deletes any.
  */
 final class BlobCollection {
   private static final double MAX_AGE_CUTOFF = 0.25;
+
+  /** A smaller flush leaves its values in its table, until a compaction moves those of many. */
+  private static final long MIN_BLOB_FLUSH_BYTES = 4 << 20;
 
   /** The Java API has the sizes of single blob files only in the property rocksdb.sstables. */
   private static final Pattern BLOB_FILE_PATTERN =
@@ -22,6 +26,8 @@ final class BlobCollection {
 
   /** Starts at the value in {@link RocksOptions}. */
   private double ageCutoff;
+
+  private int startingLevel;
 
   BlobCollection(RocksDB rocks, ColumnFamilyHandle family) {
     this.rocks = rocks;
@@ -38,6 +44,17 @@ final class BlobCollection {
               .setBlobGarbageCollectionAgeCutoff(newCutoff)
               .build());
       ageCutoff = newCutoff;
+    }
+  }
+
+  /** Decides whether the flush of the active memtable creates a blob file. */
+  void prepareFlush() throws RocksDBException {
+    long byteCount = rocks.getLongProperty(family, "rocksdb.cur-size-active-mem-table");
+    int newLevel = byteCount < MIN_BLOB_FLUSH_BYTES ? 1 : 0;
+    if (newLevel != startingLevel) {
+      rocks.setOptions(
+          family, MutableColumnFamilyOptions.builder().setBlobFileStartingLevel(newLevel).build());
+      startingLevel = newLevel;
     }
   }
 

@@ -34,6 +34,9 @@ final class Database {
   static final long FLUSH_THRESHOLD_BYTES = 40 << 20;
   private static final long MAX_MEMTABLE_BYTES = 48 << 20;
 
+  /** Two memtables of this size, and a row writer's batch for each, fit in the limit. */
+  private static final long EARLY_FLUSH_BYTES = 20 << 20;
+
   /** Approximate memtable bytes per row, beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
@@ -42,11 +45,16 @@ final class Database {
   private final RocksDB rocks;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final BlobCollection blobCollection;
+  private final OutboxMerging outboxMerging;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReadOptions latestRows = new ReadOptions();
+  private final ReadOptions latestResults = new ReadOptions().setFillCache(false);
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile boolean isObsolete;
   private long memtableBytes;
+
+  /** The size of the memtables that {@link #startEarlyFlush} last passed to RocksDB. */
+  private long flushingBytes;
 
   /** The bytes written since the last {@link #flushRows}. */
   private long unflushedBytes;
@@ -56,18 +64,24 @@ final class Database {
     databaseOptions = options.createDatabaseOptions(isNew);
     rocks = RocksDB.open(databaseOptions, path.toString(), options.listColumnFamilies(), families);
     blobCollection = new BlobCollection(rocks, families.getFirst());
+    outboxMerging = new OutboxMerging(rocks, families.get(1));
   }
 
   Path getPath() {
     return path;
   }
 
-  ReadOptions getLatestRows() {
-    return latestRows;
+  /** Returns the options for a read at {@code key}. Results must not evict the cached state. */
+  ReadOptions selectLatestRows(byte[] key) {
+    return isOutboxKey(key) ? latestResults : latestRows;
   }
 
   ColumnFamilyHandle selectFamily(byte[] key) {
-    return families.get(key.length > 0 && key[0] == StateReader.OUTBOX_SPACE ? 1 : 0);
+    return families.get(isOutboxKey(key) ? 1 : 0);
+  }
+
+  private static boolean isOutboxKey(byte[] key) {
+    return key.length > 0 && key[0] == StateReader.OUTBOX_SPACE;
   }
 
   /** Returns the sequence of the last checkpoint that was written, or 0. */
@@ -120,8 +134,9 @@ final class Database {
 
   /** Flushes first if the memtables would exceed their limit. */
   synchronized void writeBatch(WriteBatch batch) {
-    if (memtableBytes > 0 && memtableBytes + batch.getDataSize() > MAX_MEMTABLE_BYTES) {
-      flushMemtables();
+    long usedBytes = memtableBytes + flushingBytes;
+    if (usedBytes > 0 && usedBytes + batch.getDataSize() > MAX_MEMTABLE_BYTES) {
+      flushMemtables(true);
     }
     try {
       rocks.write(writeOptions, batch);
@@ -139,9 +154,18 @@ final class Database {
 
   /** Makes every written row durable, atomically across the column families. */
   synchronized void flushRows() {
-    extendOutboxKeyRange();
-    flushMemtables();
+    flushMemtables(true);
     unflushedBytes = 0;
+  }
+
+  /**
+   * Starts a flush if the memtables are almost half full, so that a bulk writer fills the next ones
+   * meanwhile. It waits only for the previous flush.
+   */
+  synchronized void startEarlyFlush() {
+    if (memtableBytes >= EARLY_FLUSH_BYTES) {
+      flushMemtables(false);
+    }
   }
 
   /** Limits the blob values that a later compaction copies. Until the first call it copies none. */
@@ -162,24 +186,12 @@ final class Database {
     }
   }
 
-  /**
-   * Until pruning starts, the outbox's tables do not overlap, so compactions would move them and
-   * never merge them. A tombstone below every row makes the next table overlap the earlier ones.
-   */
-  private void extendOutboxKeyRange() {
-    ColumnFamilyHandle outbox = families.get(1);
-    try {
-      if (rocks.getLongProperty(outbox, "rocksdb.num-entries-active-mem-table") > 0) {
-        rocks.delete(outbox, writeOptions, new byte[] {0});
-      }
-    } catch (RocksDBException exception) {
-      throw reportFailure("write", exception);
-    }
-  }
-
-  private void flushMemtables() {
-    try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+  private void flushMemtables(boolean awaitsFlush) {
+    try (FlushOptions options = new FlushOptions().setWaitForFlush(awaitsFlush)) {
+      blobCollection.prepareFlush();
+      outboxMerging.prepareFlush(writeOptions, latestResults);
       rocks.flush(options, families);
+      flushingBytes = awaitsFlush ? 0 : memtableBytes;
       memtableBytes = 0;
     } catch (RocksDBException exception) {
       throw reportFailure("flush", exception);
@@ -210,6 +222,7 @@ final class Database {
     families.forEach(ColumnFamilyHandle::close);
     rocks.close();
     latestRows.close();
+    latestResults.close();
     writeOptions.close();
     databaseOptions.close();
     try {

@@ -10,6 +10,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -29,8 +30,16 @@ final class RocksOptions implements AutoCloseable {
   /** The trigger of a compaction for each replica index, so that few coincide in a group. */
   private static final List<Integer> LEVEL0_FILE_COUNTS = List.of(12, 13, 14, 15, 9, 10, 11);
 
+  /** Rows that leave this level while an older view is open are compressed a second time. */
+  private static final long UNCOMPRESSED_OUTBOX_BYTES = 96 << 20;
+
+  /** Leaves the outbox no further level, in which the tombstones of pruning would wait. */
+  private static final double OUTBOX_LEVEL_MULTIPLIER = 1 << 20;
+
   private final Cache cache;
   private final BloomFilter filter = new BloomFilter(10);
+  private final CompressionOptions outboxCompression =
+      new CompressionOptions().setLevel(1).setEnabled(true);
   private final DBOptions databaseOptions;
   private final ColumnFamilyOptions stateOptions;
   private final ColumnFamilyOptions outboxOptions;
@@ -62,30 +71,40 @@ final class RocksOptions implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(3);
-    // Filters and indexes are partitioned and cached, so memory does not grow with the state.
     stateOptions =
-        createFamilyOptions(createTableConfig().setFilterPolicy(filter).setPartitionFilters(true))
+        createFamilyOptions()
             // Each compaction of level 0 rewrites most of the next level, so it should be rare.
             .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNTS.get(replicaIndex))
             .setLevel0SlowdownWritesTrigger(36)
             .setLevel0StopWritesTrigger(48)
             .setMemtablePrefixBloomSizeRatio(0.01)
             .setMemtableWholeKeyFiltering(true)
+            // The event loop reads these rows and compactions rewrite them, so speed comes first.
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
             // Lease pages go to blob files. The tables then stay small, so a seek finds their
             // blocks cached, and a compaction moves few pages. See journal/page-loads.md.
             .setEnableBlobFiles(true)
             .setMinBlobSize(MIN_STATE_BLOB_BYTES)
+            .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
             .setEnableBlobGarbageCollection(true)
             // A compaction starts with the database, before BlobCollection has checked the space.
             .setBlobGarbageCollectionAgeCutoff(0)
             .setBlobGarbageCollectionForceThreshold(0.5);
-    // Values go to blob files, which compaction never rewrites: pruning empties them in order.
+    // Results collect uncompressed in the level above the last. From there each is compressed once,
+    // with its neighbors, into a table that only pruning rewrites. See journal/disk-footprint.md.
     outboxOptions =
-        createFamilyOptions(createTableConfig())
-            .setEnableBlobFiles(true)
-            .setMinBlobSize(0)
-            .setMaxBytesForLevelBase(16 << 20)
-            .setTargetFileSizeBase(4 << 20);
+        createFamilyOptions()
+            .setOptimizeFiltersForHits(true)
+            .setMaxBytesForLevelBase(UNCOMPRESSED_OUTBOX_BYTES)
+            .setMaxBytesForLevelMultiplier(OUTBOX_LEVEL_MULTIPLIER)
+            .setTargetFileSizeBase(OutboxMerging.TABLE_BYTES)
+            .setTargetFileSizeMultiplier(2)
+            // RocksDB's estimate assumes a rewrite of the last level, and would stall writes for
+            // it.
+            .setSoftPendingCompactionBytesLimit(0)
+            .setHardPendingCompactionBytesLimit(0)
+            .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+            .setBottommostCompressionOptions(outboxCompression);
   }
 
   /**
@@ -124,12 +143,16 @@ final class RocksOptions implements AutoCloseable {
     outboxOptions.close();
     stateOptions.close();
     databaseOptions.close();
+    outboxCompression.close();
     filter.close();
     cache.close();
   }
 
+  /** Filters and indexes are partitioned and cached, so memory does not grow with the state. */
   private BlockBasedTableConfig createTableConfig() {
     return new BlockBasedTableConfig()
+        .setFilterPolicy(filter)
+        .setPartitionFilters(true)
         .setBlockCache(cache)
         .setBlockSize(16 << 10)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
@@ -139,9 +162,9 @@ final class RocksOptions implements AutoCloseable {
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
-  private static ColumnFamilyOptions createFamilyOptions(BlockBasedTableConfig tableConfig) {
+  private ColumnFamilyOptions createFamilyOptions() {
     return new ColumnFamilyOptions()
-        .setTableFormatConfig(tableConfig)
+        .setTableFormatConfig(createTableConfig())
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(2)
         .setCompressionType(CompressionType.NO_COMPRESSION);

@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 class RocksRowWriter implements StateStore.RowWriter {
   private static final long BATCH_BYTES = 1 << 20;
 
+  private final Database database;
   private @Nullable BatchWriter writer;
 
   RocksRowWriter(Database database) {
+    this.database = database;
     writer = new BatchWriter(database, Long.MAX_VALUE);
   }
 
@@ -19,6 +21,7 @@ class RocksRowWriter implements StateStore.RowWriter {
     openWriter.put(key, value);
     if (openWriter.getByteCount() >= BATCH_BYTES) {
       openWriter.applyChanges();
+      database.startEarlyFlush();
     }
   }
 

@@ -170,13 +170,13 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   @Override
   public byte @Nullable [] get(byte[] key) {
     Database current = database;
-    return current.get(current.getLatestRows(), key);
+    return current.get(current.selectLatestRows(key), key);
   }
 
   @Override
   public void scan(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
     Database current = database;
-    current.scan(current.getLatestRows(), fromKey, toKey, visitor);
+    current.scan(current.selectLatestRows(fromKey), fromKey, toKey, visitor);
   }
 
   @Override

@@ -70,6 +70,7 @@ class BackupsTest {
       emptyStateManifestBytes = Files.size(findFile(data.getStatePath(), "MANIFEST-"));
       Checkpoint checkpoint = new Checkpoint(5);
       checkpoint.addChange(writer -> writer.put(KEY, VALUE));
+      checkpoint.addChange(StorageFixture::writeBlobRow);
       store.storeCheckpoint(checkpoint, StateStore.View::close);
       store.awaitCheckpoints();
       Backups.createBackup(data.getPath(), CLUSTER_ID, REPLICA, backup, Duration.ZERO, false);

@@ -3,6 +3,7 @@ package dev.fenceline.server.storage.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.server.storage.StorageFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,7 +36,9 @@ class BlobCollectionTest {
             RocksDB.open(
                 databaseOptions, path.toString(), options.listColumnFamilies(), families)) {
       for (int index = 0; index < 10; index++) {
-        rocks.put(StateReader.createSequenceKey((byte) 1, index), new byte[FILE_KIB << 10]);
+        rocks.put(
+            StateReader.createSequenceKey((byte) 1, index),
+            StorageFixture.createRandomBytes(FILE_KIB << 10));
         // A common key prevents a compaction that only moves the tables.
         rocks.put(new byte[1], new byte[1]);
         rocks.flush(flushOptions);

@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,13 +112,71 @@ class RocksStateStoreTest {
         byte[] floor =
             StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, Math.max(0, sequence - 5));
         Checkpoint checkpoint = new Checkpoint(sequence);
-        checkpoint.addChange(writer -> writer.put(key, new byte[100_000]));
+        checkpoint.addChange(writer -> writer.put(key, StorageFixture.createRandomBytes(100_000)));
         checkpoint.addChange(writer -> writer.deleteRange(new byte[] {key[0]}, floor));
         store.storeCheckpoint(checkpoint, StateStore.View::close);
         long expectedSequence = sequence;
         fixture.runUntil(() -> store.getDurableSequence() == expectedSequence);
       }
-      await().ignoreExceptions().until(() -> findFiles(path, ".blob").size() < 20);
+      await().ignoreExceptions().until(() -> measureStateBytes() < 20 * 100_000);
+    }
+  }
+
+  /** The results exceed the uncompressed level several times, so most are in the last level. */
+  @Test
+  void deletesPrunedResultsFromTheLastLevel() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      Random random = new Random(1);
+      for (int sequence = 1; sequence <= 16; sequence++) {
+        storeResults(store, sequence, 2000, () -> createRecord(random, 5000).toByteArray());
+      }
+      assertThat(measureStateBytes()).isGreaterThan(160_000_000);
+
+      byte[] firstKey = StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 1);
+      byte[] endKey = StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 16 * 2000);
+      Checkpoint pruning = new Checkpoint(17);
+      pruning.addChange(writer -> writer.deleteRange(firstKey, endKey));
+      store.storeCheckpoint(pruning, StateStore.View::close);
+      for (int sequence = 18; sequence <= 21; sequence++) {
+        storeResults(store, sequence, 2000, () -> new byte[1]);
+      }
+
+      // The views are closed only now, so the compactions so far had to keep the pruned rows.
+      fixture.runUntil(() -> true);
+      await().ignoreExceptions().until(() -> measureStateBytes() < 20_000_000);
+    }
+  }
+
+  /** Small blocks have little redundancy of their own, but resemble their neighbors. */
+  @Test
+  void compressesAdjacentResultsTogether() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      for (int sequence = 1; sequence <= 4; sequence++) {
+        storeResults(store, sequence, 1000, () -> StorageFixture.createRandomBytes(1000));
+      }
+
+      await().ignoreExceptions().until(() -> measureStateBytes() < 1_000_000);
+      assertThat(store.get(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 2500)))
+          .isEqualTo(StorageFixture.createRandomBytes(1000));
+    }
+  }
+
+  @Test
+  void installsAllRowsOfAReplacementThatFlushesWhileItIsWritten() throws IOException {
+    byte[] value = StorageFixture.createRandomBytes(10_000);
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH);
+        StateStore.Replacement replacement = store.createReplacement()) {
+      for (int index = 0; index < 9000; index++) {
+        replacement.put(StateReader.createSequenceKey(SPACES[index % 2], index), value);
+      }
+      store.installReplacement(replacement, 9);
+    }
+
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      for (int index = 0; index < 9000; index++) {
+        assertThat(store.get(StateReader.createSequenceKey(SPACES[index % 2], index)))
+            .isEqualTo(value);
+      }
     }
   }
 
@@ -199,7 +258,7 @@ class RocksStateStoreTest {
   @ValueSource(strings = {"current", "CURRENT", ".sst", ".blob"})
   void keepsAStateWhoseFileLookupFails(String suffix) throws IOException {
     try (RocksStateStore store = fixture.openStore(data, 0)) {
-      storeRows(store, 1);
+      storeRowsAndBlob(store);
     }
     Path file = findFiles(data.getStatePath(), suffix).getFirst();
     Path moved = Files.move(file, path.resolve("moved"));
@@ -250,7 +309,7 @@ class RocksStateStoreTest {
   @ValueSource(strings = {"current", "CURRENT", ".sst", ".blob"})
   void setsAsideAStateThatLacksAFile(String suffix) throws IOException {
     try (RocksStateStore store = fixture.openStore(data, 0)) {
-      storeRows(store, 1);
+      storeRowsAndBlob(store);
     }
     Files.delete(findFiles(data.getStatePath(), suffix).getFirst());
     assertRestartsAt(0);
@@ -260,13 +319,14 @@ class RocksStateStoreTest {
   @Test
   void setsAsideAStateAfterAReadFindsCorruption() throws IOException {
     try (RocksStateStore store = fixture.openStore(data, 0)) {
-      storeRows(store, 1);
+      storeRowsAndBlob(store);
     }
     Path blob = findFiles(data.getStatePath(), ".blob").getFirst();
     // The last value precedes a footer of 32 bytes.
     flipBit(blob, (int) Files.size(blob) - 33);
     try (RocksStateStore store = fixture.openStore(data, 0)) {
-      assertThatThrownBy(() -> readRows(store)).isInstanceOf(StorageException.class);
+      assertThatThrownBy(() -> store.get(StorageFixture.BLOB_ROW_KEY))
+          .isInstanceOf(StorageException.class);
     }
     assertRestartsAt(0);
   }
@@ -340,9 +400,6 @@ class RocksStateStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each flush leaves a blob file, which takes native memory until it is pruned",
-      withExceptions = AssertionError.class)
   void boundsTheBlobFilesOfSmallFlushes() throws IOException {
     try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
       for (int sequence = 1; sequence <= 40; sequence++) {
@@ -353,9 +410,57 @@ class RocksStateStoreTest {
     assertThat(findFiles(path, ".blob").size()).isLessThan(20);
   }
 
+  /** No page is overwritten, so only a merge can free a file. */
+  @Test
+  void boundsTheBlobFilesOfSmallFlushesWithLeasePages() throws IOException {
+    byte[] page = StorageFixture.createRandomBytes(4096);
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      for (int sequence = 1; sequence <= 40; sequence++) {
+        byte[] key = StateReader.createSequenceKey((byte) 3, sequence);
+        Checkpoint checkpoint = new Checkpoint(sequence);
+        checkpoint.addChange(writer -> writer.put(key, page));
+        store.storeCheckpoint(checkpoint, StateStore.View::close);
+        store.flushCheckpoints();
+      }
+      await().ignoreExceptions().until(() -> !findFiles(path, ".blob").isEmpty());
+    }
+    assertThat(findFiles(path, ".blob")).hasSizeLessThanOrEqualTo(4);
+  }
+
+  private long measureStateBytes() throws IOException {
+    return findFiles(data.getStatePath(), "").stream()
+        .filter(file -> file.toString().endsWith(".sst") || file.toString().endsWith(".blob"))
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
+
+  /** Stores and flushes the blocks from {@code sequence * blockCount} on. */
+  private static void storeResults(
+      RocksStateStore store, int sequence, int blockCount, Supplier<byte[]> createValue) {
+    Checkpoint checkpoint = new Checkpoint(sequence);
+    for (int index = 0; index < blockCount; index++) {
+      byte[] key =
+          StateReader.createSequenceKey(
+              StateReader.OUTBOX_SPACE, (long) sequence * blockCount + index);
+      byte[] value = createValue.get();
+      checkpoint.addChange(writer -> writer.put(key, value));
+    }
+    store.storeCheckpoint(checkpoint, StateStore.View::close);
+    store.flushCheckpoints();
+  }
+
+  private static void storeRowsAndBlob(RocksStateStore store) {
+    Checkpoint checkpoint = new Checkpoint(1);
+    checkpoint.addChange(writer -> writeRows(writer, 1));
+    checkpoint.addChange(StorageFixture::writeBlobRow);
+    store.storeCheckpoint(checkpoint, StateStore.View::close);
+    store.flushCheckpoints();
+  }
+
   /** A compaction deletes its input only when its output is complete. */
   private long measureCompactionOutputBytes(long pendingWriteBytes, int valueBytes, String suffix)
       throws IOException {
+    Random random = new Random(1);
     var options =
         new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, MIN_FREE_BYTES, 1, 0, 1 << 30, 0);
     try (RocksStateStore store =
@@ -364,7 +469,9 @@ class RocksStateStoreTest {
         Checkpoint checkpoint = new Checkpoint(sequence);
         for (int index = 0; index < 1024; index++) {
           byte[] key = StateReader.createSequenceKey((byte) 1, 16L * index + sequence);
-          checkpoint.addChange(writer -> writer.put(key, new byte[valueBytes]));
+          byte[] value = new byte[valueBytes];
+          random.nextBytes(value);
+          checkpoint.addChange(writer -> writer.put(key, value));
         }
         store.storeCheckpoint(checkpoint, StateStore.View::close);
         store.flushCheckpoints();
