@@ -103,8 +103,13 @@ final class LaunchRegistry {
     int zoneCount = 0;
     for (Branch branch : branches) {
       Set<String> zones = new HashSet<>();
+      String zonePrefix = null;
       for (Effect effect : branch.effects()) {
-        zones.add(effect.resource().substring(0, effect.resource().lastIndexOf('/')));
+        String resource = effect.resource();
+        if (zonePrefix == null || !resource.startsWith(zonePrefix)) {
+          zonePrefix = resource.substring(0, resource.lastIndexOf('/') + 1);
+          zones.add(zonePrefix);
+        }
       }
       zoneCount += zones.size();
     }

@@ -1,6 +1,7 @@
 package dev.fenceline.gateway.http;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -24,6 +25,11 @@ public final class HttpServer implements AutoCloseable {
   public static final int MAX_BODY_BYTES = 4 << 20;
   private static final int MAX_CONNECTIONS = 4_096;
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  /** One read takes a typical launch, whose body then needs one array and one system call. */
+  private static final int MIN_READ_BYTES = 16 << 10;
+
+  static final int MAX_READ_BYTES = 64 << 10;
 
   private final Drain drain = new Drain();
   private final BufferBudget memoryBudget;
@@ -71,6 +77,9 @@ public final class HttpServer implements AutoCloseable {
             .group(eventLoop)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override

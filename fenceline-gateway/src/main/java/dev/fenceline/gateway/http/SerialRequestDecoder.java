@@ -18,7 +18,7 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
     super(
         DEFAULT_MAX_INITIAL_LINE_LENGTH + maxCursorBytes,
         DEFAULT_MAX_HEADER_SIZE + maxCursorBytes,
-        DEFAULT_MAX_CHUNK_SIZE);
+        HttpServer.MAX_READ_BYTES);
   }
 
   void pauseDecoding() {

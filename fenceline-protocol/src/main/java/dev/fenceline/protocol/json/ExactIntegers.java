@@ -9,7 +9,7 @@ import dev.fenceline.protocol.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * The exact form of an integer that a double cannot hold: a field {@code NAME} with such a value is
@@ -40,19 +40,37 @@ public final class ExactIntegers {
    * {@link IllegalArgumentException} if the two differ by more than that rounding.
    */
   static void mergeExactForms(JsonNode tree) {
-    if (tree.isArray()) {
-      tree.forEach(ExactIntegers::mergeExactForms);
-    }
-    List<String> exactNames = new ArrayList<>();
-    for (Map.Entry<String, JsonNode> field : tree.properties()) {
-      if (field.getValue() instanceof ContainerNode<?> child) {
-        mergeExactForms(child);
-      } else if (field.getKey().endsWith(SUFFIX) && field.getValue().isTextual()) {
-        exactNames.add(field.getKey());
+    new Merger().mergeTree(tree);
+  }
+
+  /** Visits a whole tree without an allocation for each object. */
+  private static final class Merger implements BiConsumer<String, JsonNode> {
+    /** The exact forms in the objects from the root to the current one. */
+    private final List<String> exactNames = new ArrayList<>();
+
+    void mergeTree(JsonNode tree) {
+      if (tree.isArray()) {
+        for (int index = 0; index < tree.size(); index++) {
+          mergeTree(tree.get(index));
+        }
+      } else if (tree instanceof ObjectNode object) {
+        int firstIndex = exactNames.size();
+        object.forEachEntry(this);
+        if (exactNames.size() > firstIndex) {
+          List<String> ownNames = exactNames.subList(firstIndex, exactNames.size());
+          ownNames.forEach(exactName -> mergeField(object, exactName));
+          ownNames.clear();
+        }
       }
     }
-    for (String exactName : exactNames) {
-      mergeField((ObjectNode) tree, exactName);
+
+    @Override
+    public void accept(String name, JsonNode value) {
+      if (value instanceof ContainerNode<?> child) {
+        mergeTree(child);
+      } else if (name.endsWith(SUFFIX) && value.isTextual()) {
+        exactNames.add(name);
+      }
     }
   }
 

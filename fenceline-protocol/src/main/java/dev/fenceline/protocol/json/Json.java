@@ -8,6 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -28,7 +31,8 @@ public final class Json {
    * It finds a duplicate key in the tree, which saves the parser a set of names for each object.
    */
   private static final ObjectMapper TREE_MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(new TextSharingFactory())
+          .nodeFactory(new CompactNodeFactory())
           .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -40,6 +44,24 @@ public final class Json {
                   .addDecorator((factory, output) -> ExactIntegers.wrapGenerator(output))
                   .build())
           .writer();
+
+  private static final class CompactNodeFactory extends JsonNodeFactory {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public ObjectNode objectNode() {
+      return new ObjectNode(this, new FieldMap());
+    }
+  }
+
+  private static final class TextSharingFactory extends JsonFactory {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public JsonParser createParser(byte[] content) throws IOException {
+      return new TextSharingParser(super.createParser(content));
+    }
+  }
 
   private Json() {}
 

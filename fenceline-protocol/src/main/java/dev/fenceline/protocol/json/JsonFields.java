@@ -5,7 +5,6 @@ import dev.fenceline.protocol.Names;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -28,13 +27,14 @@ public final class JsonFields {
 
   /** Rejects any field that is not in {@code allowedNames}. */
   public JsonFields checkNames(List<String> allowedNames) {
-    for (Map.Entry<String, JsonNode> field : object.properties()) {
-      if (!allowedNames.contains(field.getKey())) {
-        throw new IllegalArgumentException(
-            "unknown field %s; expected %s"
-                .formatted(Names.quote(field.getKey()), String.join(", ", allowedNames)));
-      }
-    }
+    object.forEachEntry(
+        (name, value) -> {
+          if (!allowedNames.contains(name)) {
+            throw new IllegalArgumentException(
+                "unknown field %s; expected %s"
+                    .formatted(Names.quote(name), String.join(", ", allowedNames)));
+          }
+        });
     return this;
   }
 
@@ -43,10 +43,11 @@ public final class JsonFields {
   }
 
   public JsonNode getValue(String name) {
-    if (!hasField(name)) {
+    JsonNode value = object.get(name);
+    if (value == null || value.isNull()) {
       throw new IllegalArgumentException("field " + name + " is missing");
     }
-    return object.get(name);
+    return value;
   }
 
   public String getText(String name) {

@@ -24,6 +24,12 @@ class JsonTest {
     assertThat(Json.parseValue(Json.formatBytes(value))).isEqualTo(value);
   }
 
+  @Test
+  void mergesEachExactFormIntoItsOwnObject() {
+    assertThat(parseText("{'a_exact':'1','b':[{'c_exact':'2'}],'d':{'a_exact':'3'},'e_exact':'4'}"))
+        .hasToString("{'b':[{'c':2}],'d':{'a':3},'a':1,'e':4}".replace('\'', '"'));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
