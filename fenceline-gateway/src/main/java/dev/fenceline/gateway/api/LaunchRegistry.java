@@ -16,7 +16,6 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -198,11 +197,17 @@ final class LaunchRegistry {
    * the same kind of date.
    */
   Optional<Decision> findLaunch(DecisionId id, List<BranchId> branchIds) {
-    return listLaunches(id).stream()
-        .filter(launch -> launch.getBranchIds().containsAll(branchIds))
-        .filter(launch -> Collections.disjoint(getUsage(launch).ambiguousIds(), branchIds))
-        .min(Comparator.comparing(launch -> launch.getId().isDateImplicit() != id.isDateImplicit()))
-        .map(this::markSelected);
+    Decision fallback = null;
+    for (Decision launch : listLaunches(id)) {
+      if (launch.getBranchIds().containsAll(branchIds)
+          && Collections.disjoint(getUsage(launch).ambiguousIds(), branchIds)) {
+        if (launch.getId().isDateImplicit() == id.isDateImplicit()) {
+          return Optional.of(markSelected(launch));
+        }
+        fallback = Objects.requireNonNullElse(fallback, launch);
+      }
+    }
+    return Optional.ofNullable(fallback).map(this::markSelected);
   }
 
   String getLaunchId(Decision launch) {
@@ -263,9 +268,11 @@ final class LaunchRegistry {
 
   /** Closes the launches of {@code id} that the outcome of {@code decidedId} settles. */
   void closeLaunches(DecisionId id, DecisionId decidedId) {
-    listLaunches(id).stream()
-        .filter(launch -> launch.getId().isDateImplicit() || launch.getId().equals(decidedId))
-        .forEach(this::closeLaunch);
+    for (Decision launch : listLaunches(id)) {
+      if (launch.getId().isDateImplicit() || launch.getId().equals(decidedId)) {
+        closeLaunch(launch);
+      }
+    }
   }
 
   /** Counts as a use of each launch. */

@@ -16,15 +16,16 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
-import java.util.HexFormat;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Parses the fields of requests. Each method throws {@link IllegalArgumentException}. */
 public final class RequestJson {
   /** The date of {@link FencelineClient#createDecisionId}. */
   public static final String IMPLICIT_DATE = "today";
 
+  private static final List<String> DECISION_FIELDS = List.of("home", "date", "name");
   private static final long MAX_TIMEOUT_MS = 600_000;
 
   private RequestJson() {}
@@ -34,8 +35,9 @@ public final class RequestJson {
    */
   public static DecisionId parseDecisionId(
       FencelineClient client, JsonFields fields, String... otherNames) {
-    fields.checkNames(
-        Stream.concat(Stream.of("home", "date", "name"), Stream.of(otherNames)).toList());
+    List<String> names = new ArrayList<>(DECISION_FIELDS);
+    Collections.addAll(names, otherNames);
+    fields.checkNames(names);
     String home = fields.getText("home");
     String name = fields.getText("name");
     return !fields.hasField("date") || IMPLICIT_DATE.equals(fields.getValue("date").textValue())
@@ -68,12 +70,12 @@ public final class RequestJson {
   }
 
   public static BranchId parseBranchId(JsonNode value) {
-    String text = value.isTextual() ? value.textValue() : "";
-    if (text.length() != 2 * Digests.SIZE || !text.chars().allMatch(HexFormat::isHexDigit)) {
+    try {
+      return BranchId.parseHex(value.isTextual() ? value.textValue() : "");
+    } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
-          "a branch id must be a string of " + 2 * Digests.SIZE + " hexadecimal digits");
+          "a branch id must be a string of " + 2 * Digests.SIZE + " hexadecimal digits", exception);
     }
-    return BranchId.parseHex(text);
   }
 
   public static Duration parseTimeout(JsonFields fields) {

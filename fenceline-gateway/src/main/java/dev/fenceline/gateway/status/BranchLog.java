@@ -30,10 +30,9 @@ public final class BranchLog implements DecisionListener {
   /** As text, the branches are one object for a collection to copy, instead of about 40. */
   private record Run(long timeMs, String cause, String branchesJson) {}
 
+  /** The lists are immutable, so that a decision with one run and no withdrawal needs no array. */
   private record Entry(List<Run> runs, List<BranchId> withdrawnIds) {
-    Entry() {
-      this(new ArrayList<>(1), new ArrayList<>());
-    }
+    static final Entry EMPTY = new Entry(List.of(), List.of());
   }
 
   private final LinkedHashMap<DecisionId, Entry> entries = new LinkedHashMap<>();
@@ -67,10 +66,12 @@ public final class BranchLog implements DecisionListener {
   public synchronized void addWithdrawal(DecisionId id, BranchId branchId) {
     Entry entry = entries.get(id);
     if (entry != null) {
-      if (entry.withdrawnIds().size() == Limits.MAX_BRANCHES + MAX_RUNS_PER_DECISION) {
-        entry.withdrawnIds().removeFirst();
+      List<BranchId> withdrawnIds = new ArrayList<>(entry.withdrawnIds());
+      if (withdrawnIds.size() == Limits.MAX_BRANCHES + MAX_RUNS_PER_DECISION) {
+        withdrawnIds.removeFirst();
       }
-      entry.withdrawnIds().add(branchId);
+      withdrawnIds.add(branchId);
+      entries.put(id, new Entry(entry.runs(), List.copyOf(withdrawnIds)));
     }
   }
 
@@ -95,7 +96,7 @@ public final class BranchLog implements DecisionListener {
 
   /** {@code liveIds} are the branches that this gateway still runs. */
   synchronized ArrayNode formatRuns(DecisionId id, List<BranchId> liveIds) {
-    Entry entry = entries.getOrDefault(id, new Entry());
+    Entry entry = entries.getOrDefault(id, Entry.EMPTY);
     ArrayNode json = Json.MAPPER.createArrayNode();
     for (Run run : entry.runs()) {
       JsonNode branches = Json.parseValue(run.branchesJson().getBytes(StandardCharsets.UTF_8));
@@ -134,13 +135,14 @@ public final class BranchLog implements DecisionListener {
   }
 
   private synchronized void addRun(DecisionId id, String cause, List<Speculation> speculations) {
-    Entry entry = Objects.requireNonNullElseGet(entries.remove(id), Entry::new);
-    if (entry.runs().size() == MAX_RUNS_PER_DECISION) {
-      characterCount -= entry.runs().remove(1).branchesJson().length();
+    Entry entry = Objects.requireNonNullElse(entries.remove(id), Entry.EMPTY);
+    List<Run> runs = new ArrayList<>(entry.runs());
+    if (runs.size() == MAX_RUNS_PER_DECISION) {
+      characterCount -= runs.remove(1).branchesJson().length();
     }
-    entry.runs().add(new Run(System.currentTimeMillis(), cause, formatBranches(speculations)));
-    entries.putLast(id, entry);
-    characterCount += entry.runs().getLast().branchesJson().length();
+    runs.add(new Run(System.currentTimeMillis(), cause, formatBranches(speculations)));
+    entries.putLast(id, new Entry(List.copyOf(runs), entry.withdrawnIds()));
+    characterCount += runs.getLast().branchesJson().length();
     while (entries.size() > MAX_DECISIONS || characterCount > MAX_CHARACTERS) {
       for (Run run : entries.pollFirstEntry().getValue().runs()) {
         characterCount -= run.branchesJson().length();

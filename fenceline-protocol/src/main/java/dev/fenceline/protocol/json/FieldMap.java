@@ -13,8 +13,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of a JSON object, in insertion order. Up to {@link #ARRAY_FIELD_COUNT} fields share one
- * array, which takes a quarter of the memory of a {@link LinkedHashMap}. Entries are read-only.
+ * The fields of a JSON object, in insertion order. Up to {@link #ARRAY_FIELD_COUNT} fields share
+ * one array, which takes a quarter of the memory of a {@link LinkedHashMap}. Entries are read-only.
  */
 final class FieldMap extends AbstractMap<String, JsonNode> {
   /** No effect has more fields. */
