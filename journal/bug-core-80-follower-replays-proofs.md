@@ -21,9 +21,20 @@ Valid ones were ordered, so each follower verified up to 1,024 in a block. Water
 
 **Cost.** A follower forwards about 8 proofs in each round of agreement, so a burst that only followers receive is ordered later.
 
-**Still open.** A faulty member of another group can send its own group's old proofs to the leader, which orders them all: `limitsTheProofsOfAnotherGroupsMemberInABlock` is expected to fail.
+## A member of another group
+
+A faulty member of another group could still send its own group's old proofs to the leader, which ordered them all, up to 1,024 in a block.
 The same limit would drop an honest leader's verdicts after any short stall, because their sender gets no acknowledgement and so cannot stay below it.
 Queuing the excess and taking 32 in each block was rejected on paper. An honest leader sends one proof for each of its blocks, so its queue would overflow in any group whose blocks take 32 times as long, as on slow disks. The leader would also still verify each proof on arrival.
 
 A limit of 32 queued proofs for each such sender was tried. The expected failure then passes, as does the rest of its class. It was not merged: it drops honest verdicts during a stall,
 which each cost 500 ms and a `Resolve`, and that was not measured under load. The leader still verified every proof.
+
+**Fix.** `BlockProofBudget` queues the excess, and lets the share grow with the block's wait, which removes the objection above. A block takes 32 proofs from each source outside the group,
+and more while it has fewer in all than the milliseconds that it has waited since the previous block. So senders that together stay below 1,000 proofs a second keep up with blocks of any duration.
+That allowance is shared: if each faulty sender had its own, a few of them could add more than a millisecond of verification for each millisecond, and each block would be slower than the last.
+Only the leader's selection changes, so no protocol version is needed. A follower's queue is exempt, because the follower times it.
+
+**Tests.** `limitsTheProofsOfAnotherGroupsMemberInABlock` passes unchanged. `ordersEveryProofOfABurstBeyondTheBlockBudget` shows that nothing is dropped, and `RequestPoolTest` covers slow blocks and other senders. None measures latency.
+
+**What remains.** The receiver still verifies each proof on arrival, as it does the signature of any member's batch.

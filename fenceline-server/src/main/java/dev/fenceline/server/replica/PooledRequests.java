@@ -24,10 +24,11 @@ record PooledRequests(ReplicaServices services) implements RequestSource {
   public Application.Content createContent(long blockEpoch) {
     services.synchronizeEpoch();
     services.configService.synchronizeConfig();
+    long nowNanos = services.environment.scheduler().getMonotonicNanos();
     BlockContent content =
         services.pool.takeContent(
-            services.configService.getBlockConfig(), services.restoreStatus.getRestartEpoch());
-    services.pool.recordBlock(services.environment.scheduler().getMonotonicNanos());
+            services.configService.getBlockConfig(), services.restoreStatus.getRestartEpoch(), nowNanos);
+    services.pool.recordBlock(nowNanos);
     services.submitService.endLinger();
 
     return content;

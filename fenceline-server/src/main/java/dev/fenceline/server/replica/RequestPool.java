@@ -203,25 +203,26 @@ final class RequestPool {
   }
 
   /** Takes the batches of the next block. They stay findable until they commit. */
-  BlockContent takeContent(@Nullable GroupConfig config, long restartEpoch) {
+  BlockContent takeContent(@Nullable GroupConfig config, long restartEpoch, long nowNanos) {
     hasUrgentBatch = false;
     BlockPayload.Builder payload = startPayload(config, restartEpoch);
     List<ParsedBatch> batches = new ArrayList<>();
     List<byte[]> parts = new ArrayList<>();
     BlockSize size = new BlockSize();
     size.addBytes(payload.build().getSerializedSize());
-    while (!queues.isEmpty()) {
-      PendingBatch pending = queues.getNextBatch();
-      size.addBatch(pending.batch);
-      size.addBytes(pending.blockByteCount);
-      if (size.findExcess() != null) {
-        break;
-      }
-      queues.removeNextBatch();
-      // Verdicts go first, so that the reservations which they end block no request of the block.
-      batches.add(pending.batch.isSelfCertifying() ? 0 : batches.size(), pending.batch);
-      parts.addAll(pending.parts);
-    }
+    queues.takeBatches(
+        nowNanos,
+        pending -> {
+          size.addBatch(pending.batch);
+          size.addBytes(pending.blockByteCount);
+          if (size.findExcess() != null) {
+            return false;
+          }
+          // Verdicts go first, so that the reservations which they end block none of the requests.
+          batches.add(pending.batch.isSelfCertifying() ? 0 : batches.size(), pending.batch);
+          parts.addAll(pending.parts);
+          return true;
+        });
     batches.forEach(batch -> payload.addBatches(batch.signed()));
     return new BlockContent(
         payload.build().toByteString(),

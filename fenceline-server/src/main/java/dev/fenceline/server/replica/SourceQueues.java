@@ -9,7 +9,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that no block of this leader holds, in one bounded queue per source. Blocks take from
@@ -44,6 +48,8 @@ final class SourceQueues {
   /** Non-empty queues, in the order in which they are served. */
   private final LinkedHashMap<Principal, SourceQueue> queues = new LinkedHashMap<>();
 
+  private OptionalLong lastBlockNanos = OptionalLong.empty();
+
   /** The batches of sources outside {@code group} count against them in {@code sharedBytes}. */
   SourceQueues(int group, SharedCapacity<Principal> sharedBytes) {
     this.group = group;
@@ -58,16 +64,38 @@ final class SourceQueues {
     queues.clear();
   }
 
-  /** Returns the oldest batch of the source whose turn it is. */
-  PendingBatch getNextBatch() {
-    return queues.firstEntry().getValue().batches.getFirst();
+  /**
+   * Removes the batches of a block from the sources in turn, until {@code tryAdd} rejects one. It
+   * skips a source that has used its {@link BlockProofBudget}.
+   */
+  void takeBatches(long nowNanos, Predicate<PendingBatch> tryAdd) {
+    long waitNanos = 0;
+    for (SourceQueue queue : queues.values()) {
+      waitNanos = Math.max(waitNanos, nowNanos - queue.batches.getFirst().arrivalNanos);
+    }
+    if (lastBlockNanos.isPresent()) {
+      waitNanos = Math.min(waitNanos, nowNanos - lastBlockNanos.getAsLong());
+    }
+    lastBlockNanos = OptionalLong.of(nowNanos);
+    BlockProofBudget budget = new BlockProofBudget(group, waitNanos);
+    for (Principal source; (source = findNextSource(budget)) != null; ) {
+      PendingBatch next = Objects.requireNonNull(queues.get(source)).batches.getFirst();
+      if (!tryAdd.test(next)) {
+        return;
+      }
+      budget.addBatch(source, next);
+      endTurn(source);
+      dequeueBatch(next);
+    }
   }
 
-  /** Removes the result of {@link #getNextBatch}, and ends its source's turn. */
-  void removeNextBatch() {
-    PendingBatch next = getNextBatch();
-    endTurn(queues.firstEntry().getKey());
-    dequeueBatch(next);
+  private @Nullable Principal findNextSource(BlockProofBudget budget) {
+    for (Map.Entry<Principal, SourceQueue> entry : queues.entrySet()) {
+      if (budget.hasRoom(entry.getKey(), entry.getValue().batches.getFirst())) {
+        return entry.getKey();
+      }
+    }
+    return null;
   }
 
   /** Moves the non-empty queue of {@code source} behind all others. */

@@ -12,9 +12,12 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.AbortRequest;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.SignedBatch;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -47,8 +50,42 @@ class RequestPoolTest {
     for (int coordinator = 0; coordinator < 5; coordinator++) {
       assertThat(tryAddBatch(Principal.ofCoordinator(coordinator), createLargeRequest())).isTrue();
     }
-    assertThat(pool.takeContent(null, 0).batches().listBatches()).hasSize(3);
-    assertThat(pool.takeContent(null, 0).batches().listBatches()).hasSize(2);
+    assertThat(pool.takeContent(null, 0, 0).batches().listBatches()).hasSize(3);
+    assertThat(pool.takeContent(null, 0, 0).batches().listBatches()).hasSize(2);
+  }
+
+  @Test
+  void takesMoreProofsOfOneSourceTheLongerTheBlockHasWaited() throws RefusalException {
+    addProofs(Principal.ofReplica(1, 0), 500);
+    assertThat(takeBatchCount(5)).isEqualTo(32);
+    assertThat(takeBatchCount(205)).isEqualTo(200);
+    assertThat(takeBatchCount(210)).isEqualTo(32);
+  }
+
+  @Test
+  void takesOtherSourcesBatchesBehindASourceThatHasUsedItsProofBudget() throws RefusalException {
+    addProofs(Principal.ofReplica(1, 6), 500);
+    addProofs(Principal.ofReplica(1, 0), 10);
+    addProofs(Principal.ofReplica(0, 1), 40);
+    assertThat(takeBatchCount(5)).isEqualTo(32 + 10 + 40);
+  }
+
+  private int takeBatchCount(long nowMs) {
+    return pool.takeContent(null, 0, nowMs * 1_000_000).batches().listBatches().size();
+  }
+
+  private void addProofs(Principal source, int proofCount) throws RefusalException {
+    for (int count = 0; count < proofCount; count++) {
+      CertifiedResults.Builder results = CertifiedResults.newBuilder();
+      results
+          .getProofBuilder()
+          .addReceipts(Receipt.newBuilder().setSequence(++nonce).build().toByteString());
+      SignedBatch batch = Batches.wrapResults(Principal.ofReplica(0, 0), List.of(results.build()));
+      PendingBatch pending =
+          new PendingBatch(ParsedBatch.parseBatch(config, 0, batch), source, 0, Map.of());
+      pool.attachParts(pending);
+      pool.addBatch(pending);
+    }
   }
 
   /** Returns a request of about 3 kB that any member may sign. */

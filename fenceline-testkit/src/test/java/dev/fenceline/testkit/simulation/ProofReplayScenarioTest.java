@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faulty replicas send group 0 many distinct proofs of other groups. */
 final class ProofReplayScenarioTest {
@@ -124,15 +123,23 @@ final class ProofReplayScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leader orders every proof that a member of another group sends it",
-      withExceptions = AssertionError.class)
   void limitsTheProofsOfAnotherGroupsMemberInABlock() {
     for (int count = 0; count < PROOF_COUNT; count++) {
       sendResults(cluster.getReplica(1, 6), List.of(cluster.getLeader(0)));
     }
     commitInFirstEpoch();
     assertThat(blockBatchCounts.stream().max(Integer::compare).orElseThrow()).isBetween(1, 40);
+  }
+
+  @Test
+  void ordersEveryProofOfABurstBeyondTheBlockBudget() {
+    for (int count = 0; count < 500; count++) {
+      sendResults(cluster.getLeader(1), List.of(cluster.getLeader(0)));
+    }
+    cluster.runFor(Duration.ofMillis(500));
+    // The blocks also have the group's own time reports.
+    assertThat(blockBatchCounts.stream().mapToInt(Integer::intValue).sum())
+        .isGreaterThanOrEqualTo(500);
   }
 
   /** Without a limit at the follower, the leader would refuse 8 of its 24 first batches. */
