@@ -37,9 +37,14 @@ Cost: a block with more distinct proofs of one coordinator releases its later at
 reserved until it was resolved. A sender's own verdicts now count against it. Those that replicas forward name no coordinator, so past
 8,192 entries new ones last 1 s instead of 30, and only the verdicts of one second can add up. Test: `TombstoneLimitTest`. Cost: under
 such load, an attempt that arrives over 1 s after its verdict is reserved, and then resolved as before. A burst of 131,072 forwarded verdicts within a second
-still reaches the limit: `SharedCostTest.declinesALateAttemptAfterABurstOfAnotherCoordinatorsForwardedVerdicts` is expected to fail.
+still reached the limit, which `SharedCostTest.declinesALateAttemptAfterABurstOfAnotherCoordinatorsForwardedVerdicts` showed.
 Halving the lifetime each time that the count doubles, from 1 s to 125 ms, was tried, and that test still failed: its burst takes a few blocks, so nothing expires during it.
-Evicting the oldest tombstone was not built. A checkpoint's records share one row, so a restart would bring an evicted one back, and the replicas would diverge.
+Evicting the oldest tombstone was first rejected: a checkpoint's records share one row, so a restart would bring an evicted one back, and the replicas would diverge.
+
+Under rules version 4, the short-lived tombstones of forwarded verdicts are a queue of 8 MiB, which replaces their limit of 131,072. All last exactly 1 s, so they expire in the order of their eviction.
+A record is then evicted if and only if it and its successors exceed 8 MiB, and those successors outlive it. So a restart that adds the stored records in order repeats each eviction, and no row records one.
+That test now passes unchanged, and `TombstoneLimitTest.evictsTheSameTombstonesAfterARestartAndStillReleasesALateAttempt` covers the restart.
+Cost: above about 40,000 forwarded verdicts a second, a tombstone lasts for that many verdicts instead of 1 s. Naming the coordinator in the verdict was rejected on paper: it changes every certificate, and one coordinator may abort another's decision.
 
 **The disk's reserve.** A nearly full group still ordered every `Resolve` and `Finalize`, and the client resolves each refused
 commit. So plain retries stored results until the writes would fail and the replicas exit. Coordinators now have shares

@@ -165,6 +165,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
+  boolean evictsForwardedTombstones() {
+    return version.isAtLeast(V4);
+  }
+
   // The block budget
 
   boolean hasBlockBudget() {

@@ -29,7 +29,8 @@ final class Settlements {
 
   /**
    * A verdict that replicas forward names no coordinator, so all share its owner. Beyond this count
-   * tombstones are short-lived, so that one coordinator's verdicts do not accumulate to the limit.
+   * tombstones are short-lived and evict the oldest such ones, so that a burst of verdicts leaves
+   * room for the next.
    */
   private static final int MAX_LONG_LIVED_TOMBSTONES = 1 << 13;
 
@@ -279,7 +280,17 @@ final class Settlements {
   /** Without a tombstone a late attempt is reserved, and then released by its own verdict. */
   private void addTombstone(RowKey key, ByteString value, long expiryMs, int owner) {
     int recordCount = state.recentRecords.getRecordCount(owner);
-    if (recordCount < MAX_TOMBSTONES && !state.lacksRecordMemory(owner)) {
+    if (owner == ExpiringRecords.NO_OWNER
+        && recordCount >= MAX_LONG_LIVED_TOMBSTONES
+        && state.rules.evictsForwardedTombstones()) {
+      if (!state.lacksRecordMemory(ExpiringRecords.EVICTABLE_OWNER)) {
+        state.recentRecords.addRecord(
+            key,
+            value,
+            state.clock.getNowMs() + SHORT_TOMBSTONE_LIFETIME_MS,
+            ExpiringRecords.EVICTABLE_OWNER);
+      }
+    } else if (recordCount < MAX_TOMBSTONES && !state.lacksRecordMemory(owner)) {
       long maxExpiryMs =
           recordCount >= MAX_LONG_LIVED_TOMBSTONES && state.rules.limitsTombstonesPerSender()
               ? state.clock.getNowMs() + SHORT_TOMBSTONE_LIFETIME_MS

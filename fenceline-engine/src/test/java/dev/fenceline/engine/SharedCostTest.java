@@ -52,9 +52,6 @@ class SharedCostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A forwarded verdict names no coordinator, so all share its tombstone limit",
-      withExceptions = AssertionError.class)
   void declinesALateAttemptAfterABurstOfAnotherCoordinatorsForwardedVerdicts() {
     TestGroup home = cluster.getGroup(0);
     TestGroup participant = cluster.getGroup(1);

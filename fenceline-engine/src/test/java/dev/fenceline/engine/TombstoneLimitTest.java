@@ -9,6 +9,7 @@ import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.RulesVersion;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ class TombstoneLimitTest {
 
   @Test
   void storesNoTombstonePastTheLimitAndStillReleasesALateAttempt() {
+    cluster.groups.forEach(group -> group.rules = RulesVersion.V3);
     assertThat(reserveAfterAbort(createAttempt()).getReleaseReason())
         .isEqualTo(ReleaseReason.CANCELLED);
     fillTombstones(Principal.ofReplica(1, 0));
@@ -25,6 +27,28 @@ class TombstoneLimitTest {
     assertThat(reserveAfterAbort(attempt).listStatuses()).containsExactly(CandidateStatus.RESERVED);
     cluster.timeMs = attempt.getFences(0).getExpiryMs();
     cluster.finalizeVerdict(1, cluster.resolveAttempt(Principal.ofReplica(1, 0), attempt));
+    assertThat(cluster.getGroup(1).engine.getReservationCount()).isZero();
+  }
+
+  @Test
+  void evictsTheSameTombstonesAfterARestartAndStillReleasesALateAttempt() {
+    fillTombstones(Principal.ofReplica(1, 0));
+    Attempt evicted = createAttempt();
+    cluster.finalizeVerdict(1, cluster.abortDecision(evicted.getDecision()));
+    fillTombstones(Principal.ofReplica(1, 0));
+    Attempt retained = createAttempt();
+    cluster.finalizeVerdict(1, cluster.abortDecision(retained.getDecision()));
+    // The group's shadow engine restarts after a quarter of the blocks, and must reply alike.
+    for (int count = 0; count < 16; count++) {
+      cluster.getGroup(1).executeBlock(List.of());
+    }
+
+    assertThat(cluster.reserveAttempt(1, retained).getReleaseReason())
+        .isEqualTo(ReleaseReason.CANCELLED);
+    assertThat(cluster.reserveAttempt(1, evicted).listStatuses())
+        .containsExactly(CandidateStatus.RESERVED);
+    cluster.timeMs = evicted.getFences(0).getExpiryMs();
+    cluster.finalizeVerdict(1, cluster.resolveAttempt(Principal.ofReplica(1, 0), evicted));
     assertThat(cluster.getGroup(1).engine.getReservationCount()).isZero();
   }
 

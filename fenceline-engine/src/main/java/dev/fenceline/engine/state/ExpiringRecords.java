@@ -7,6 +7,7 @@ import dev.fenceline.protocol.SharedCapacity;
 import dev.fenceline.protocol.wire.ExpiringRecord;
 import dev.fenceline.protocol.wire.ExpiringRecordsRow;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExpiringRecords {
   public static final int NO_OWNER = -1;
+
+  /**
+   * The owner of records that newer ones evict, in the order of their addition. Their expiries must
+   * not decrease. A restart repeats the additions of the stored rows, and so the same evictions.
+   */
+  public static final int EVICTABLE_OWNER = Integer.MIN_VALUE;
+
+  private static final int MAX_EVICTABLE_BYTES = 8 << 20;
 
   public static final int LIMIT_BYTES = 32 << 20;
   private static final int RESERVE_BYTES = 1 << 20;
@@ -37,6 +46,7 @@ public final class ExpiringRecords {
   private final SharedCapacity<Integer> bytesByOwner =
       new SharedCapacity<>(LIMIT_BYTES, RESERVE_BYTES);
   private final Map<Long, Long> rowExpiriesBySequence = new LinkedHashMap<>();
+  private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
   private List<Entry> addedEntries = new ArrayList<>();
   private long addedExpiryMs;
 
@@ -75,10 +85,10 @@ public final class ExpiringRecords {
 
   public void removeExpired(long nowMs) {
     while (!expiryQueue.isEmpty() && expiryQueue.getLowestKey() <= nowMs) {
-      Entry entry = expiryQueue.removeFirst();
-      entries.remove(entry.key());
-      countsByOwner.addTo(entry.owner(), -1);
-      bytesByOwner.addUsage(entry.owner(), -entry.getByteCount());
+      removeEntry(expiryQueue.removeFirst());
+    }
+    while (!evictionQueue.isEmpty() && evictionQueue.element().expiryMs() <= nowMs) {
+      removeEntry(evictionQueue.remove());
     }
   }
 
@@ -115,10 +125,23 @@ public final class ExpiringRecords {
     if (entries.putIfAbsent(entry.key(), entry) != null) {
       return false;
     }
-    expiryQueue.addElement(entry.expiryMs(), entry);
     countsByOwner.addTo(entry.owner(), 1);
     bytesByOwner.addUsage(entry.owner(), entry.getByteCount());
+    if (entry.owner() == EVICTABLE_OWNER) {
+      evictionQueue.add(entry);
+      while (bytesByOwner.getUsage(EVICTABLE_OWNER) > MAX_EVICTABLE_BYTES) {
+        removeEntry(evictionQueue.remove());
+      }
+    } else {
+      expiryQueue.addElement(entry.expiryMs(), entry);
+    }
     return true;
+  }
+
+  private void removeEntry(Entry entry) {
+    entries.remove(entry.key());
+    countsByOwner.addTo(entry.owner(), -1);
+    bytesByOwner.addUsage(entry.owner(), -entry.getByteCount());
   }
 
   private static byte[] encodeRow(List<Entry> entries) {
