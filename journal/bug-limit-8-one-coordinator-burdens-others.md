@@ -25,6 +25,7 @@ refuse the blocks of a saturated group. Pacing at admission would not shorten th
 `SharedCostTest.loadsAtMostASecondOfPagesForOneSenderInABlock` is expected to fail: one block loads 6,912 pages. It shows the cause, and no leader change.
 Tripling a page's cost was tried, and passes that test. It was not merged: it cuts every sender's lease effects in a block from about 9,800 to 3,800, also when their pages are cached,
 and that many loads still take about a second at `page_load_rate`, well above the leader timeout.
+Charging only the pages that are unchanged since the last flush was rejected on paper. That is deterministic, but after a flush it counts every page of a saturated group: an estimated 1,000 in a block of 12 ms, which is also all that can be loaded within the leader timeout.
 
 ## Fixes
 

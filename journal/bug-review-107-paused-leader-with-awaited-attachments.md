@@ -15,3 +15,6 @@ So it shortened a rare, bounded wait by narrowing the protection of limited link
 
 **Test.** `TimeoutBackoffTests.replacesLeaderThatPausesBeforeItsAttachmentsAsSoonAsWithoutABackoff` is expected to fail.
 `replacesLeaderThatPausesBeforeItsAttachmentsWithinTheBackoffMaximum` checks the bound.
+
+**Partial frames, on paper.** Reporting them would not suffice either. The first segment of a reply waits in the leader's uplink behind its replies to the other followers.
+Five initial TCP windows of 15 kB take 600 ms at 1 Mbit/s, during which the last follower has received nothing. The test group's links do not model that queue, so a fix needs a run on shaped sockets.

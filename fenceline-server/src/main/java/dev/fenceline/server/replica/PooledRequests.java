@@ -27,7 +27,9 @@ record PooledRequests(ReplicaServices services) implements RequestSource {
     long nowNanos = services.environment.scheduler().getMonotonicNanos();
     BlockContent content =
         services.pool.takeContent(
-            services.configService.getBlockConfig(), services.restoreStatus.getRestartEpoch(), nowNanos);
+            services.configService.getBlockConfig(),
+            services.restoreStatus.getRestartEpoch(),
+            nowNanos);
     services.pool.recordBlock(nowNanos);
     services.submitService.endLinger();
 
