@@ -41,9 +41,14 @@ def format_event(event_type: str, cursor: str, **data: object) -> str:
     return f"event: {event_type}\nid: {cursor}\ndata: {json.dumps(data)}\n\n"
 
 
-def format_page(timestamp: int, lease_start: int, next_page_token: str | None) -> str:
+def format_page(
+    timestamp: int, lease_start: int, next_page_token: str | None, names: str = "b"
+) -> str:
     leases = [{"start": lease_start, "end": lease_start + 1, "holder": "h"}]
-    resources = [{"resource": "T01/a/b", "version": 1, "balance": 0, "leases": leases}]
+    resources = [
+        {"resource": f"T01/a/{name}", "version": 1, "balance": 0, "leases": leases}
+        for name in names
+    ]
     page = {"snapshot_timestamp": timestamp, "cursor": "c", "next_page_token": next_page_token}
     return format_response(200, page | {"resources": resources})
 
@@ -157,6 +162,14 @@ class ResponseTest(unittest.TestCase):
         self.assertEqual(snapshot.timestamp, 2)
         leases = [state.leases for state in snapshot.items]
         self.assertEqual(leases, [(Lease(10, 11, "h"), Lease(20, 21, "h"))])
+
+    def test_joins_a_split_resource_that_is_not_at_the_end_of_its_page(self) -> None:
+        gateway = self.start_server(format_page(1, 0, "first", "bc"), format_page(1, 5, None, "ab"))
+        items = self.create_client(gateway).list_resources("T01/").items
+        self.assertEqual(
+            [(state.resource, [lease.start for lease in state.leases]) for state in items],
+            [("T01/a/a", [5]), ("T01/a/b", [0, 5]), ("T01/a/c", [0])],
+        )
 
     def test_resumes_before_a_truncated_event_and_ends_an_earlier_stall(self) -> None:
         gateway = self.start_server(

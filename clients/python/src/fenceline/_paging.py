@@ -27,13 +27,22 @@ def _join_pages(read_page: PageReader, list_name: str, item_type: type[Item]) ->
     items: list[JsonObject] = page[list_name]
     while page["next_page_token"]:
         page = read_page({"page_token": page["next_page_token"]})
-        new_items = page[list_name]
-        # A resource with many leases continues on the next page.
-        is_comparable = list_name == "resources" and items and new_items
-        if is_comparable and items[-1]["resource"] == new_items[0]["resource"]:
-            rest = new_items.pop(0)
-            for name in rest.keys() & {"leases", "windows"}:
-                items[-1][name] += rest[name]
-        items += new_items
+        items += page[list_name]
+    # Only each page is sorted by name.
+    items.sort(key=lambda item: item["resource"])
+    if list_name == "resources":
+        items = _merge_resources(items)
     converted = [convert_json(item, item_type) for item in items]
     return Snapshot(converted, page["snapshot_timestamp"], page["cursor"])
+
+
+def _merge_resources(sorted_items: list[JsonObject]) -> list[JsonObject]:
+    """A resource with many leases has an item on each of several pages."""
+    merged: list[JsonObject] = []
+    for item in sorted_items:
+        if merged and merged[-1]["resource"] == item["resource"]:
+            for name in item.keys() & {"leases", "windows"}:
+                merged[-1][name] += item[name]
+        else:
+            merged.append(item)
+    return merged

@@ -63,7 +63,7 @@ abstract class SnapshotCommand extends ClientCommand {
       last = query.readPage(client, selection, next).join();
       items.addAll(last.page().items());
     }
-    return query.formatResult(
+    return query.formatJoinedResult(
         new SnapshotQuery.Result<>(
             last.cursor(), new SnapshotPage<>(items, last.page().nextPageToken())));
   }

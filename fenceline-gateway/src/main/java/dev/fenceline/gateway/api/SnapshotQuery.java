@@ -1,6 +1,7 @@
 package dev.fenceline.gateway.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.PageRequest;
@@ -12,6 +13,9 @@ import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.protocol.json.Json;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -64,6 +68,29 @@ public record SnapshotQuery<T>(
                 pageReader
                     .apply(snapshot, request)
                     .thenApply(page -> new Result<>(snapshot.getCursor(), page)));
+  }
+
+  /** Formats the items of several pages: sorted by name, and with one item for each resource. */
+  public ObjectNode formatJoinedResult(Result<T> result) {
+    ObjectNode json = formatResult(result);
+    List<JsonNode> items = new ArrayList<>();
+    json.get(listName).forEach(items::add);
+    items.sort(Comparator.comparing(item -> item.get("resource").asText()));
+    ArrayNode joined = json.putArray(listName);
+    for (JsonNode item : items) {
+      if (listName.equals("resources")
+          && joined.get(joined.size() - 1) instanceof ObjectNode previous
+          && previous.get("resource").equals(item.get("resource"))) {
+        String partialListName = item.has("leases") ? "leases" : "windows";
+        previous.withArrayProperty(partialListName).addAll((ArrayNode) item.get(partialListName));
+        if (item.has("has_more_leases")) {
+          previous.set("has_more_leases", item.get("has_more_leases"));
+        }
+      } else {
+        joined.add(item);
+      }
+    }
+    return json;
   }
 
   public ObjectNode formatResult(Result<T> result) {
