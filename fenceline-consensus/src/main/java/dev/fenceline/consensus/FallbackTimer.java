@@ -47,10 +47,6 @@ final class FallbackTimer {
         holdStartNanos = nowNanos;
       }
     }
-    if (isHeld && nowNanos - holdStartNanos > HOLD_NANOS) {
-      isHeld =
-          context.listVotingPeers().stream()
-              .anyMatch(peer -> !context.tokenKeys.hasPairKey(peer.index));
-    }
+    isHeld &= nowNanos - holdStartNanos <= HOLD_NANOS;
   }
 }

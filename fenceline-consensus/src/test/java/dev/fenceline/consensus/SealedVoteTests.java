@@ -142,6 +142,28 @@ final class SealedVoteTests {
   }
 
   @Test
+  void leavesTheFallbackAlthoughTwoVotingMembersAnnounceNoKey() {
+    for (TestReplica replica : group.replicas.subList(5, 7)) {
+      replica.config = new TestGroup(1, Map.of(Setting.DIRECT_CONFIRMATIONS, 1L)).config;
+      replica.restartOn(replica.disk);
+      group.waitUntilAllActive();
+    }
+    // Their earlier keys count until the epoch ends.
+    group.getReplica(0).node.startHandover();
+    group.runLoad(2 * SECOND, 5 * MILLISECOND);
+    replaceFollowerKey(drawBytes(Curve.KEY_BYTES));
+    countSlowCommits(50);
+    assertThat(group.fallbackCauses).contains(FallbackCause.TIMEOUT);
+
+    group.healNetwork();
+    group.runLoad(3 * SECOND, 5 * MILLISECOND);
+    group.fallbackCauses.clear();
+
+    assertThat(countSlowCommits(50)).isZero();
+    assertThat(group.fallbackCauses).isEmpty();
+  }
+
+  @Test
   void fallsBackWithoutTimeoutWhileANeededKeyIsMissing() {
     killReplicas(5, 6);
     replaceFollowerKey(ZERO_KEY);
