@@ -142,6 +142,18 @@ final class NormalPathTests {
   }
 
   @Test
+  void takesALastingDelayForDistanceButNoShortOne() {
+    TestGroup group = TestGroup.createWarm(Map.of());
+    Consensus leader = group.getReplica(0).node;
+    group.latencyNanos = 15 * MILLISECOND;
+    group.runFor(2 * SECOND);
+    assertThat(leader.getQuorumRoundTripNanos()).isLessThan(12 * MILLISECOND);
+
+    group.runFor(20 * SECOND);
+    assertThat(leader.getQuorumRoundTripNanos()).isBetween(24 * MILLISECOND, 36 * MILLISECOND);
+  }
+
+  @Test
   void keepsFirstLeaderWhenReplicasStartSecondsApart() {
     TestGroup group = new TestGroup(1, Map.of());
     for (TestReplica replica : group.replicas.reversed()) {

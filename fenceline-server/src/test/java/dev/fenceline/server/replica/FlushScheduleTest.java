@@ -35,6 +35,8 @@ final class FlushScheduleTest {
     schedule.recordFlush(FIRST, 1000 * INTERVAL_NANOS, 0);
     schedule.recordBlock(0);
     assertThat(schedule.getWaitNanos(0)).isEqualTo(2 * INTERVAL_NANOS);
+    schedule.recordBlock(3 * INTERVAL_NANOS);
+    assertThat(schedule.getWaitNanos(3 * INTERVAL_NANOS)).isZero();
   }
 
   @Test
