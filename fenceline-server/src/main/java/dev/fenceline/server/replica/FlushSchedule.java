@@ -28,7 +28,8 @@ final class FlushSchedule {
   void recordFlush(Principal sender, long delayNanos, long nowNanos) {
     Announcement previous = announcements.get(sender);
     boolean isRegular = previous != null && nowNanos - previous.dueNanos < intervalNanos / 2;
-    announcements.put(sender, new Announcement(nowNanos + Math.min(delayNanos, 2 * intervalNanos), isRegular));
+    announcements.put(
+        sender, new Announcement(nowNanos + Math.min(delayNanos, 2 * intervalNanos), isRegular));
     if (!hasQueuedFlush) {
       hasQueuedFlush = true;
       firstFlushNanos = nowNanos;
