@@ -72,8 +72,13 @@ class SharedProcessIT {
     startHosts();
     String pid = readReplica(first).get("pid").asText();
     assertThat(readReplica(second).get("pid").asText()).isEqualTo(pid);
-    assertThat(Files.readString(Path.of("/proc", pid, "cmdline")))
-        .contains("-Xms1280m", "-Xmx1536m", "-Xmn448m");
+    String commandLine = Files.readString(Path.of("/proc", pid, "cmdline"));
+    // `cluster start` adds multicore.options on a large host. Either file's sizes are doubled.
+    assertThat(commandLine)
+        .contains(
+            commandLine.contains("multicore.options")
+                ? List.of("-Xms8g", "-Xmx8g", "-Xmn2g")
+                : List.of("-Xms1280m", "-Xmx1536m", "-Xmn448m"));
     assertThat(directory.getLogFile(first))
         .content()
         .contains(first + " listens on")
