@@ -16,6 +16,8 @@ One replica after about 182,000 decisions of the port mix at up to 3,500/s, unde
 | change index | 56 | 0.39 | 0.12 | 0.08 | |
 | history chunks | 38 | 0.93 | 0.80 | 0.61 | |
 
+Weighted by these bytes, the chosen compression gives 0.63 kB for a decision instead of 1.16 kB, or 54%. That is computed from the samples; no long run has confirmed it.
+
 Writing results took 0.7 ms of CPU time for each MB uncompressed, 2.1 with LZ4 and 4.0 with Zstandard. Blocks of 64 KiB gained 1% in size, and level 3 another 5%, so neither was taken.
 The state's family has LZ4, because the event loop reads it and compactions rewrite it; Zstandard would save about 4% of the total there.
 
