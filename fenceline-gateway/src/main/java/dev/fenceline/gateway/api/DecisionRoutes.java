@@ -75,8 +75,9 @@ public final class DecisionRoutes {
     int requestBytes = LaunchRegistry.computeRequestBytes(request.getBodyByteCount(), branches);
     Decision launch =
         launches.addLaunch(requestBytes, () -> client.launch(id, branches, branchLog));
-    branchLog.addLaunch(launch);
-    return awaitSpeculations(launch)
+    CompletableFuture<List<Speculation>> speculations = launch.awaitSpeculations();
+    branchLog.addLaunch(launch.getId(), speculations);
+    return formatSpeculations(launch, speculations)
         .whenComplete(
             (response, failure) -> {
               if (failure != null) {
@@ -361,9 +362,13 @@ public final class DecisionRoutes {
   }
 
   private CompletableFuture<Response> awaitSpeculations(Decision launch) {
+    return formatSpeculations(launch, launch.awaitSpeculations());
+  }
+
+  private CompletableFuture<Response> formatSpeculations(
+      Decision launch, CompletableFuture<List<Speculation>> results) {
     String launchId = launches.getLaunchId(launch);
-    return launch
-        .awaitSpeculations()
+    return results
         .thenApply(
             speculations ->
                 Response.ofJson(

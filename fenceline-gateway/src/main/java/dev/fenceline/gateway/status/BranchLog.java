@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** The epochs in which the branches of this gateway's recent launches ran. It is thread-safe. */
 public final class BranchLog implements DecisionListener {
@@ -45,11 +46,8 @@ public final class BranchLog implements DecisionListener {
   }
 
   /** Records the launch's first results once they arrive. */
-  public void addLaunch(Decision launch) {
-    var _ =
-        launch
-            .awaitSpeculations()
-            .thenAccept(speculations -> addRun(launch.getId(), "LAUNCHED", speculations));
+  public void addLaunch(DecisionId id, CompletableFuture<List<Speculation>> firstResults) {
+    var _ = firstResults.thenAccept(speculations -> addRun(id, "LAUNCHED", speculations));
   }
 
   /** Records the first result of a branch that was added to {@code launch}, once it arrives. */
