@@ -368,12 +368,11 @@ public final class DecisionRoutes {
   private CompletableFuture<Response> formatSpeculations(
       Decision launch, CompletableFuture<List<Speculation>> results) {
     String launchId = launches.getLaunchId(launch);
-    return results
-        .thenApply(
-            speculations ->
-                Response.ofJson(
-                    200,
-                    ResultJson.formatSpeculations(launch.getId(), speculations)
-                        .put(LAUNCH_ID_FIELD, launchId)));
+    return results.thenApply(
+        speculations ->
+            Response.ofJson(
+                200,
+                ResultJson.formatSpeculations(launch.getId(), speculations)
+                    .put(LAUNCH_ID_FIELD, launchId)));
   }
 }
