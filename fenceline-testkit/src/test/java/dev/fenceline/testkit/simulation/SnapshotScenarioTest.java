@@ -24,8 +24,10 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ScanRequest;
 import dev.fenceline.protocol.wire.ScanSelection;
+import dev.fenceline.protocol.wire.TerminalAddition;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
@@ -104,6 +106,45 @@ final class SnapshotScenarioTest {
     scenario.awaitSettlement();
     assertThat(cluster.getMonitor().getReadSnapshots().getSnapshotCount()).isGreaterThan(59);
     assertThat(scenario.awaitResult(workload.startFinalSnapshot())).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void includesATerminalThatWasAddedWhileTheReaderWasPartitioned(int addedTerminalGroup) {
+    startCluster(ClusterPlan.createDefault(2));
+    commitEffects(0, createLine(0, -2));
+    openSnapshot(TERMINAL);
+    Principal reader = cluster.getCoordinator(1).getPrincipal();
+    Runnable reconnect =
+        cluster
+            .getNetwork()
+            .partitionHosts(
+                List.of(reader),
+                cluster.listNodes().stream()
+                    .map(Node::getPrincipal)
+                    .filter(principal -> !principal.equals(reader))
+                    .toList());
+    var terminal = TerminalAddition.newBuilder().setName("T02").addGroups(addedTerminalGroup);
+    new MembershipOperator(cluster)
+        .submitChange(
+            MembershipChange.newBuilder()
+                .setTerminal(terminal.addCoordinators(0).addCoordinators(1)));
+    cluster.runUntil(Scenario.TIMEOUT,
+        "coordinator 0 has learned T02",
+        () -> cluster.getCoordinator(0).getClient().getConfig().terminals().containsKey("T02"));
+    commitEffects(
+        0,
+        createLine(0, -5),
+        new Effect.PostLedgerLine("T02/quay/account", 5, Effect.PostLedgerLine.NO_MINIMUM, ""));
+    assertThat(cluster.getCoordinator(1).getClient().getConfig().terminals())
+        .doesNotContainKey("T02");
+
+    var snapshot = startSnapshot(ResourceSelection.ofPrefix(""));
+    reconnect.run();
+
+    assertThat(scenario.awaitResult(snapshot))
+        .extracting(ResourceState::balance)
+        .containsExactly(-7L, 5L);
   }
 
   @Test

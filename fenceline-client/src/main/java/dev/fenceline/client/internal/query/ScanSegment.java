@@ -28,6 +28,11 @@ record ScanSegment(int group, ScanSelection selection) {
         : splitPrefix(((ResourceSelection.Prefix) selection).prefix(), config, reader, encoder);
   }
 
+  /** Returns whether a new terminal or grant can add segments to {@code selection}. */
+  static boolean dependsOnMembership(ResourceSelection selection) {
+    return selection instanceof ResourceSelection.Prefix prefix && !prefix.prefix().contains("/");
+  }
+
   private static List<ScanSegment> splitResources(List<String> resources, BranchEncoder encoder) {
     Map<Integer, Set<byte[]>> namesByGroup = new TreeMap<>();
     for (String resource : resources) {

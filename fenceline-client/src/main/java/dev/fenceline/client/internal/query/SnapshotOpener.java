@@ -59,9 +59,27 @@ public final class SnapshotOpener {
                 group,
                 passBarriers(groupSegments)
                     .thenCompose(unused -> readTime(group, TimestampProof.getDefaultInstance()))));
-    return awaitAll(times.values())
-        .thenCompose(unused -> raiseClocks(times))
-        .thenApply(cursor -> new SnapshotReader(dispatcher, sessions, segments, cursor));
+    CompletableFuture<ReadSnapshot> opened =
+        awaitAll(times.values())
+            .thenCompose(unused -> raiseClocks(times))
+            .thenApply(cursor -> new SnapshotReader(dispatcher, sessions, segments, cursor));
+    if (!ScanSegment.dependsOnMembership(selection)) {
+      return opened;
+    }
+    return opened
+        .thenCompose(unused -> learnMembership(segmentsByGroup.values()))
+        .thenCompose(
+            unused ->
+                splitSelection(selection).equals(segments) ? opened : openSnapshot(selection));
+  }
+
+  /**
+   * Completes once the client has the membership changes that the groups knew at their certified
+   * clocks. One faulty replica can relay a certificate, but a barrier's quorum includes an honest
+   * signer, which sends its changes before its answer.
+   */
+  private CompletableFuture<Void> learnMembership(Collection<List<ScanSegment>> groupSegments) {
+    return awaitAll(groupSegments.stream().map(segments -> passBarrier(segments.get(0))).toList());
   }
 
   public ReadSnapshot resumeSnapshot(ResourceSelection selection, String pageToken) {

@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
@@ -57,7 +57,7 @@ public final class CommittedState {
 
   private record VoteKey(ByteString attemptId, int group) {}
 
-  private final ClusterConfig config;
+  private final Membership membership;
   private final Violations violations;
   private final RequestMonitor requests;
   private final List<List<BlockResults>> chains = new ArrayList<>();
@@ -78,11 +78,11 @@ public final class CommittedState {
 
   private long blockCount;
 
-  CommittedState(ClusterConfig config, Violations violations, RequestMonitor requests) {
-    this.config = config;
+  CommittedState(Membership membership, Violations violations, RequestMonitor requests) {
+    this.membership = membership;
     this.violations = violations;
     this.requests = requests;
-    for (int group = 0; group < config.groupCount(); group++) {
+    for (int group = 0; group < membership.getConfig().groupCount(); group++) {
       chains.add(new ArrayList<>());
     }
   }
@@ -136,12 +136,12 @@ public final class CommittedState {
   }
 
   public List<String> listResources(int group) {
-    return resources.keySet().stream().filter(name -> config.getGroup(name) == group).toList();
+    return resources.keySet().stream().filter(name -> membership.getConfig().getGroup(name) == group).toList();
   }
 
   /** Returns the version of {@code resource} after the committed blocks up to {@code sequence}. */
   long getVersionAt(String resource, long sequence) {
-    List<BlockResults> chain = chains.get(config.getGroup(resource));
+    List<BlockResults> chain = chains.get(membership.getConfig().getGroup(resource));
     int count = (int) Math.min(sequence, chain.size());
     long blockIndex =
         count == 0
@@ -451,7 +451,7 @@ public final class CommittedState {
         (resource, version) -> {
           List<Effect> resourceEffects = effectsByResource.getOrDefault(resource, List.of());
           violations.check(
-              config.getGroup(resource) == receipt.getGroup()
+              membership.getConfig().getGroup(resource) == receipt.getGroup()
                   && resourceEffects.equals(decided.effects().get(resource)),
               Invariant.VISIBILITY,
               "%s applied effects on %s that its winner lacks",

@@ -6,6 +6,7 @@ import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
@@ -42,9 +43,10 @@ public final class Monitor {
   private long replicaReadCount;
 
   public Monitor(
-      ClusterConfig config, Set<Principal> liars, Function<Principal, SimulatedLog> logs) {
+      Membership membership, Set<Principal> liars, Function<Principal, SimulatedLog> logs) {
+    ClusterConfig config = membership.getConfig();
     requests = new RequestMonitor(config);
-    state = new CommittedState(config, violations, requests);
+    state = new CommittedState(membership, violations, requests);
     clients = new ClientMonitor(state, violations, requests);
     readSnapshots = new SnapshotMonitor(state, violations, clients);
     votes = new VoteMonitor(violations, liars, logs);
