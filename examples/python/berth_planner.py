@@ -8,6 +8,7 @@ earlier one has booked, and continues where that one stopped.
 import argparse
 import sys
 import time
+import uuid
 from datetime import UTC, datetime, timedelta
 
 from fenceline import (
@@ -22,6 +23,7 @@ from fenceline import (
     Gateway,
     OtherBranchCommittedError,
     PostLedgerLine,
+    ReleaseLease,
 )
 
 BERTH_COUNT = 3
@@ -89,7 +91,7 @@ def complete_booking(client: Client, booking: DecisionEffects, terminal: str, ve
     print(f"The command for {crane} is {status.state}")
     if status.state == "REFUSED":
         print(f"Reason: {status.refusals[0].reason}")
-        cancel_call(client, booking.decision)
+        cancel_call(client, booking.decision, terminal, vessel)
     return status.state == "EXECUTED"
 
 
@@ -112,7 +114,19 @@ def plan_call(
     return booking.is_committed and complete_booking(client, booking, terminal, vessel)
 
 
-def cancel_call(client: Client, decision: DecisionId) -> bool:
+def release_leases(client: Client, home: str, terminal: str, vessel: str) -> bool:
+    """Releases the vessel's current leases. Returns False if one has changed since the snapshot."""
+    leases = client.list_leases(f"{terminal}/", vessel).items
+    if not leases:
+        return True
+    releases = [ReleaseLease(lease.resource, lease.start, vessel, lease.end) for lease in leases]
+    # A new name lets another run succeed after a rejection.
+    outcome = client.commit(DecisionId(home, f"release-{uuid.uuid4().hex}"), [releases])
+    print(f"Release of {', '.join(lease.resource for lease in leases)}: {outcome.outcome}")
+    return outcome.is_committed
+
+
+def cancel_call(client: Client, decision: DecisionId, terminal: str, vessel: str) -> bool:
     # The abort keeps a planner that is still choosing from committing afterward.
     outcome = client.abort(decision)
     if not outcome.is_committed:
@@ -122,7 +136,10 @@ def cancel_call(client: Client, decision: DecisionId) -> bool:
     print(f"Compensation: {compensation.status}")
     for effect in compensation.skipped_effects:
         print(f"A later decision has changed {effect.resource}, so that lease was skipped.")
-    return compensation.status == "REVERSED"
+    # The compensation does not cover a lease that a later decision has moved or extended.
+    return compensation.status == "REVERSED" and release_leases(
+        client, decision.home, terminal, vessel
+    )
 
 
 def main() -> int:
@@ -142,7 +159,7 @@ def main() -> int:
     try:
         with Client(Gateway.from_token_file(arguments.url, arguments.token_file)) as client:
             if arguments.cancel:
-                is_success = cancel_call(client, decision)
+                is_success = cancel_call(client, decision, terminal, vessel)
             else:
                 is_success = plan_call(client, decision, terminal, vessel, arguments.arrival)
     except (FencelineError, OSError, ValueError) as error:

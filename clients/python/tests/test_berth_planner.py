@@ -4,8 +4,8 @@ import subprocess
 import sys
 import unittest
 
-from fenceline import Client
-from running_cluster import ROOT, get_cluster
+from fenceline import AcquireLease, Branch, Client, ReleaseLease
+from running_cluster import ROOT, create_decision, get_cluster
 
 
 class BerthPlannerTest(unittest.TestCase):
@@ -57,3 +57,17 @@ class BerthPlannerTest(unittest.TestCase):
 
         self.assertEqual(self.client.read_resource(account).balance, 0)
         self.assertEqual(self.client.list_leases("T02/", "aurora").items, [])
+
+    def test_releases_the_current_lease_of_a_moved_booking(self) -> None:
+        self.run_planner("--terminal T02 moved", 0, "COMMITTED")
+        (lease,) = self.client.list_leases("T02/", "moved").items
+        move: Branch = [
+            ReleaseLease(lease.resource, lease.start, "moved", lease.end),
+            AcquireLease("T02/quay-9/berth-9", lease.start, lease.end, "moved"),
+        ]
+        self.assertTrue(self.client.commit(create_decision("T02/quay-1"), [move]).is_committed)
+
+        self.run_planner("--terminal T02 --cancel moved", 0, "REVERSED")
+
+        self.assertEqual(self.client.list_leases("T02/", "moved").items, [])
+        self.assertEqual(self.client.read_resource("T02/finance/carrier-1").balance, 0)

@@ -8,8 +8,10 @@ import dev.fenceline.client.DecisionEffects;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.PageRequest;
 import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.SnapshotPage;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.effect.Effect;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 
 /**
  * Books the earliest of three berths for one vessel call, takes such a booking over, or cancels it.
@@ -168,7 +171,35 @@ public final class BerthPlanner {
     compensation
         .skippedEffects()
         .forEach(effect -> System.out.println("changed by a later decision: " + effect.resource()));
-    return compensation.status() == Compensation.Status.REVERSED;
+    // The compensation does not cover a lease that a later decision has moved or extended.
+    return compensation.status() == Compensation.Status.REVERSED
+        && releaseLeases(client, id.name());
+  }
+
+  /** Releases the current leases of {@code call}, and returns whether that has committed. */
+  private static boolean releaseLeases(FencelineClient client, String call) {
+    ReadSnapshot snapshot = client.openReadSnapshot(ResourceSelection.ofPrefix("T01/")).join();
+    List<Effect> releases = new ArrayList<>();
+    for (PageRequest request = PageRequest.FIRST; request != null; ) {
+      SnapshotPage<ReadSnapshot.HeldLease> page =
+          snapshot.listLeasesByHolder(call, TimeWindow.ALL, request).join();
+      for (ReadSnapshot.HeldLease lease : page.items()) {
+        releases.add(new Effect.ReleaseLease(lease.resource(), lease.start(), lease.end(), call));
+      }
+      request = page.nextPageToken().map(request::withToken).orElse(null);
+    }
+    if (releases.isEmpty()) {
+      return true;
+    }
+    // A new name lets another run succeed after a rejection.
+    DecisionId id = client.createDecisionId(HOME, "release-" + UUID.randomUUID());
+    Outcome outcome = client.commit(id, List.of(Branch.of(releases.toArray(Effect[]::new)))).join();
+    boolean isCommitted = outcome instanceof Outcome.Committed;
+    releases.forEach(
+        release ->
+            System.out.println(
+                (isCommitted ? "released: " : "release not confirmed: ") + release.resource()));
+    return isCommitted;
   }
 
   private static String formatSlot(Slot slot) {

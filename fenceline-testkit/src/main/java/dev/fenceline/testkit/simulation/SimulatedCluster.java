@@ -65,7 +65,8 @@ public final class SimulatedCluster {
     network =
         new SimulatedNetwork(
             queue, config.members().keySet(), plan.network(), random.split(), trace);
-    monitor = new Monitor(membership, plan.liars().keySet(), replica -> getReplica(replica).getLog());
+    monitor =
+        new Monitor(membership, plan.liars().keySet(), replica -> getReplica(replica).getLog());
     network.addFilter(monitor.getFrameObserver());
     network.addFilter(
         new FrameLimitMonitor(replica -> getReplica(replica).isLiar(), this::getSenderVersion));

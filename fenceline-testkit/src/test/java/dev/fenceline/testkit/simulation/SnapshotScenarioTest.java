@@ -129,7 +129,8 @@ final class SnapshotScenarioTest {
         .submitChange(
             MembershipChange.newBuilder()
                 .setTerminal(terminal.addCoordinators(0).addCoordinators(1)));
-    cluster.runUntil(Scenario.TIMEOUT,
+    cluster.runUntil(
+        Scenario.TIMEOUT,
         "coordinator 0 has learned T02",
         () -> cluster.getCoordinator(0).getClient().getConfig().terminals().containsKey("T02"));
     commitEffects(

@@ -136,7 +136,9 @@ public final class CommittedState {
   }
 
   public List<String> listResources(int group) {
-    return resources.keySet().stream().filter(name -> membership.getConfig().getGroup(name) == group).toList();
+    return resources.keySet().stream()
+        .filter(name -> membership.getConfig().getGroup(name) == group)
+        .toList();
   }
 
   /** Returns the version of {@code resource} after the committed blocks up to {@code sequence}. */
