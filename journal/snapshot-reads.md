@@ -62,3 +62,13 @@ Commit p99 in one group at 100 decisions a second, in three alternating runs of 
 The means are equal, but the spread is far above the target of 10%, so this does not show that the target is met. It needs a quiet machine. `ScanQueueTest` checks the mechanism: no task waits for more than one slice.
 
 The flood completed only 0.9 listings a second there, since wall time on contended cores uses up the 5% quickly. Charging thread CPU time would raise that, but would not count the reads from the disk that delay votes.
+
+That was tried, with `ThreadMXBean.getCurrentThreadCpuTime` in `ScanQueue.runCharged`. One group and its gateway shared 3 cores, with only the C1 compiler. Four readers listed 5,024 cached resources beside 8 closed-loop writers, in alternating runs of 12 s:
+
+| charged | listings a second | commit p99 |
+| --- | --- | --- |
+| wall time | 1.42, 2.00, 1.33 | 89, 109, 97 ms |
+| thread CPU time | 2.25, 2.17, 1.83 | 86, 100, 109 ms |
+
+Wall time stays. The gain is about a third, so most of the limit is real work, and a flood of uncached pages could block the event loop in uncharged disk reads. That case was not measured.
+Subtracting only the thread's time in the run queue would keep those reads charged, but the JDK's thread interface does not report it.
