@@ -1,7 +1,7 @@
 # Parallel votes, one batching wait and the AOT cache together
 
 Each of these was measured on a moving main branch, and three people saw later builds get slower without finding out why. So four clusters of 50 one-core hosts ran side by side,
-three times, with `3938262` and 0.1.0. [Performance](../docs/performance.md#small-machines-at-the-design-load) has the figures.
+three times, with `3938262` and 0.1.0. `docs/performance.md` at `09359e4` has the figures.
 **The single-group median is about 6 ms above 0.1.0's, and format 1's multi-group median about 12 ms.** The cause is not found.
 
 ## The cache's profiles
