@@ -71,6 +71,14 @@ It has about 30 packets for each block, 24 of them for the two phases. The remed
 
 Untried: one round for each block, with the certificate in the next proposal, which halves those packets; relaying launches and reads through a follower; and the compiler, which still takes 7 points of a leader's host after two minutes.
 
+## Other workloads
+
+[One run each](../docs/performance.md#other-workloads) on a fifth cluster had a worse p99 than 0.2.0 with a hot berth and without think time. Neither comparison is clean: the new build's hot-berth run
+started about 30 s late, and its leaders lost 19% to their hypervisors in the other, against 10%.
+
+But in all three pairs the leaders' hosts were 5 to 8 points busier than under 0.2.0, whose rule lengthens the interval on a slow host. The fixed interval does so only once a block's processing exceeds it.
+So it probably costs tail latency on a leader that is short of CPU time. The next experiment is to repeat these pairs with 16 and 20 ms. Two liars were not timed.
+
 ## Distant sites
 
 A leader made one block in each round trip, and clients took a request of over 107 ms for a sign of overload. In the simulator, 80 ms refused the design load.
