@@ -20,4 +20,12 @@ The effect on throughput is not measured.
 
 **Test.** `RecordedResultsTest.keepsACommitThatSurvivesOnlyAsRecordedVotes`.
 
-**Limit.** Blocks under rules version 3 must stay as release 0.2.0 wrote them, so their votes still need a certificate or a reservation.
+## Votes under rules version 3
+
+Those blocks must stay as release 0.2.0 wrote them, so their votes stayed open as a known issue. No source can name the winner, nor even tell whether all voters have voted.
+Recording a commit without a branch, or an abort, would report an unknown as a fact. So the option that was rejected above is the only sound one here, and it is rare: format 2 was not the default of 0.2.0.
+
+`UndeclaredAttempts` refuses the acceptance and names the decision, if the record has the home's vote, another group has a vote, and no source has the attempt or an outcome.
+The remedy is the planner's certificate. `--ignore-unreachable` gives it up, as for any other source that cannot be read.
+
+**Test.** `Version3AcceptanceTest.keepsACommitThatSurvivesOnlyAsRecordedVotesOfVersion3` now expects that refusal first, and the same winner afterwards.

@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResultOrigin;
+import dev.fenceline.protocol.wire.Vote;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -50,6 +51,9 @@ final class CertifiedChain {
 
   /** By id, the parallel attempts for which the record has the home's vote, but no verdict. */
   private final Map<ByteString, ParsedAttempt> openAttempts = new LinkedHashMap<>();
+
+  /** By attempt id, this home's votes without a verdict, since the record's last resumption. */
+  private final Map<ByteString, Vote> openVotes = new LinkedHashMap<>();
 
   /** The ids of the attempts that the backup reserves. */
   private final Set<ByteString> reservedAttemptIds;
@@ -110,6 +114,11 @@ final class CertifiedChain {
     }
     if (result.getVerdict().hasOutcome() || result.getVerdict().hasRelease()) {
       openAttempts.remove(result.getVerdict().getAttemptId());
+      openVotes.remove(result.getVerdict().getAttemptId());
+    } else if (result.hasVote() && isHome(result.getVote().getDecision())) {
+      openVotes.putIfAbsent(result.getVote().getAttemptId(), result.getVote());
+    } else if (result.getRestore().getResumeTimestamp() != 0) {
+      openVotes.clear();
     }
     if (result.getVerdict().hasOutcome()) {
       outcomeKeys.add(
@@ -123,6 +132,10 @@ final class CertifiedChain {
         indexPartialPart(applied);
       }
     }
+  }
+
+  private boolean isHome(DecisionKey decision) {
+    return session.getConfig().getGroup(decision.getHome()) == head.getGroup();
   }
 
   private void indexPartialPart(Applied applied) {
@@ -145,6 +158,11 @@ final class CertifiedChain {
   /** Lists the parallel attempts of this home that only their votes can decide. */
   List<ParsedAttempt> listOpenAttempts() {
     return List.copyOf(openAttempts.values());
+  }
+
+  /** Lists this home's recorded votes that have no verdict, with or without a declared attempt. */
+  List<Vote> listOpenVotes() {
+    return List.copyOf(openVotes.values());
   }
 
   /**

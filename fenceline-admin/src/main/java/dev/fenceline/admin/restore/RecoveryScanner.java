@@ -46,6 +46,7 @@ final class RecoveryScanner {
   private final RecoverySession session;
   private final ClusterConfig config;
   private final Map<DecisionKey, ScannedDecision> decisions = new LinkedHashMap<>();
+  private final UndeclaredAttempts undeclaredAttempts = new UndeclaredAttempts();
 
   RecoveryScanner(RecoverySources sources) {
     this.sources = sources;
@@ -64,6 +65,9 @@ final class RecoveryScanner {
       chain
           .listOpenAttempts()
           .forEach(attempt -> getDecision(attempt.attempt().getDecision()).addAttempt(attempt));
+      chain
+          .listOpenVotes()
+          .forEach(vote -> undeclaredAttempts.addHomeVote(getDecision(vote.getDecision()), vote));
     }
     resolveAttempts();
     for (int group : sources.heads.keySet()) {
@@ -88,6 +92,7 @@ final class RecoveryScanner {
     RecoveryScan scan = new RecoveryScan(config, describeSuspendedGroups(), decisions);
     readHomeStates();
     readPartStates(scan);
+    undeclaredAttempts.reportUnknownOutcomes(scan, sources.report);
     return scan;
   }
 
@@ -195,6 +200,7 @@ final class RecoveryScanner {
       addRelease(verdict.getDecision(), verdict.getAttemptId(), verdict.getRelease().getReason());
     } else if (result.hasVote()) {
       Vote vote = result.getVote();
+      undeclaredAttempts.addVote(group, vote);
       Optional.ofNullable(decisions.get(vote.getDecision()))
           .map(decision -> decision.attempts.get(vote.getAttemptId()))
           .ifPresent(open -> open.addVote(group, vote));

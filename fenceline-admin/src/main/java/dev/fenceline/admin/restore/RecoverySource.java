@@ -1,6 +1,7 @@
 package dev.fenceline.admin.restore;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.wire.DecisionKey;
 
 /**
  * A party that may know decisions which a restore has lost.
@@ -21,6 +22,10 @@ public record RecoverySource(String name, boolean isOptional) {
 
   static RecoverySource ofShard(Principal consumer) {
     return new RecoverySource(consumer.toString(), true);
+  }
+
+  static RecoverySource ofPlanner(DecisionKey decision) {
+    return new RecoverySource("the planner of " + RecoveryReport.describeDecision(decision), true);
   }
 
   static RecoverySource ofFile(String fileName) {

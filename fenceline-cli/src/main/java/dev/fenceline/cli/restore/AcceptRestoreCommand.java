@@ -27,7 +27,7 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
   @Option(
       names = "--ignore-unreachable",
       description =
-          "Resume even if the external service or pruned history cannot be read completely. A decision that only they hold can then get a second winner, and such a consumer stops. No group can be ignored.")
+          "Resume even if the external service or pruned history cannot be read completely, or a needed certificate is missing. A decision that only they hold can then get a second winner, and such a consumer stops. No group can be ignored.")
   boolean ignoresUnreachable;
 
   @Option(

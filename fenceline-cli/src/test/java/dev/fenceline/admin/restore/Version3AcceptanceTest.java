@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -53,17 +52,39 @@ class Version3AcceptanceTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A block under rules version 3 lacks the attempt that names the branches",
-      withExceptions = AssertionError.class)
   void keepsACommitThatSurvivesOnlyAsRecordedVotesOfVersion3() throws IOException {
     Planner.Run run = certifyEffects(0, true, createLine(1));
     List.of(0, 1).forEach(cluster::recordBlocks);
     loseGroups(0, 1);
 
-    resumeGroups(List.of());
+    assertRefused(List.of(), "UNREACHABLE: the planner of the decision");
+    assertRefused(List.of(), run.getDecision().getName());
+    resumeGroups(saveCertificates(run));
 
     assertKeepsWinner(run);
+  }
+
+  @Test
+  void givesUpRecordedVotesOfVersion3Once() throws IOException {
+    certifyEffects(0, true, createLine(1));
+    List.of(0, 1).forEach(cluster::recordBlocks);
+    loseGroups(0, 1);
+    cluster.ignoresUnreachable = true;
+    assertThat(resumeGroups(List.of()).summary()).contains("the planner of the decision");
+    cluster.ignoresUnreachable = false;
+    List.of(0, 1).forEach(cluster::recordBlocks);
+    loseGroups(0, 1);
+
+    assertThat(resumeGroups(List.of()).summary()).doesNotContain("UNREACHABLE");
+  }
+
+  @Test
+  void needsNoCertificateIfOnlyTheHomeHasARecordedVoteOfVersion3() throws IOException {
+    certifyEffects(0, true, createLine(1));
+    cluster.recordBlocks(0);
+    loseGroups(0, 1);
+
+    assertThat(resumeGroups(List.of()).summary()).doesNotContain("UNREACHABLE");
   }
 
   @Test
