@@ -8,6 +8,7 @@ Loopback charges almost nothing for a packet, and its cores have no CPU quota. S
 2. Which block interval gives the lowest p99, with one coordinator and with two?
 3. What do the changes to the commit path gain against 0.2.0, alternating on the same hosts?
 4. Do 4 sites at 30 and 80 ms carry the design load, and does the gain hold on other workloads?
+5. Why is p99 worse than that of 0.2.0 with a hot berth or without think time, what do two liars cost, and which of a leader's packets can go?
 
 Four clusters answered the first three. Their hosts differed a lot: the hypervisor took 3 to 17% of a leader's time. So compare only within a table. Latencies are p50 / p99 in ms.
 
