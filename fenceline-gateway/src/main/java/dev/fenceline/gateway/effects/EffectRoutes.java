@@ -139,15 +139,9 @@ public final class EffectRoutes {
       throw new IllegalArgumentException("no terminal matches prefix " + Names.quote(prefix));
     }
     Set<Integer> groups = new TreeSet<>();
-    config
-        .terminals()
-        .forEach(
-            (name, terminal) -> {
-              if (terminals.contains(name) && config.isGranted(coordinator, name)) {
-                groups.addAll(terminal.groups());
-                groups.addAll(terminal.zoneOverrides().values());
-              }
-            });
+    terminals.stream()
+        .filter(name -> config.isGranted(coordinator, name))
+        .forEach(name -> groups.addAll(config.getShardMap().listGroups(name)));
     if (groups.isEmpty()) {
       throw Problem.fromCode(
           "PERMISSION_DENIED",

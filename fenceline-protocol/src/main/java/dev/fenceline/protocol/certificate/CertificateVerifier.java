@@ -249,8 +249,9 @@ public final class CertificateVerifier {
 
   private void checkHomeGroup(Receipt receipt, Result result) throws InvalidCertificateException {
     if (result.hasVerdict()
-        && getConfig().getGroup(result.getVerdict().getDecision().getHome())
-            != receipt.getGroup()) {
+        && !getConfig()
+            .getShardMap()
+            .mayCertify(result.getVerdict().getDecision().getHome(), receipt.getGroup())) {
       throw new InvalidCertificateException(ReasonCode.VERDICT_NOT_FROM_HOME, receipt.getGroup());
     }
   }

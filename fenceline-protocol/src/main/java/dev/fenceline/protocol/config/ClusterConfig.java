@@ -1,17 +1,15 @@
 package dev.fenceline.protocol.config;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.InvalidInputException;
-import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
-import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The immutable content of a cluster file.
@@ -97,11 +95,7 @@ public record ClusterConfig(
   }
 
   /** The groups that hold a terminal's zones, and the zones that are assigned explicitly. */
-  public record Terminal(List<Integer> groups, Map<String, Integer> zoneOverrides) {
-    boolean usesGroup(int group) {
-      return groups.contains(group) || zoneOverrides.containsValue(group);
-    }
-  }
+  public record Terminal(List<Integer> groups, Map<String, Integer> zoneOverrides) {}
 
   public long getSetting(Setting setting) {
     Long value = settings.get(setting);
@@ -201,9 +195,7 @@ public record ClusterConfig(
   /** Returns whether {@code principal} is a coordinator with every terminal that uses a group. */
   public boolean isGrantedGroup(Principal principal, int group) {
     return principal.role() == Principal.Role.COORDINATOR
-        && terminals.entrySet().stream()
-            .filter(terminal -> terminal.getValue().usesGroup(group))
-            .allMatch(terminal -> isGranted(principal, terminal.getKey()));
+        && streamTerminals(group).allMatch(terminal -> isGranted(principal, terminal));
   }
 
   /** Returns the consumers that have a port. The others are applications, which do not listen. */
@@ -213,57 +205,31 @@ public record ClusterConfig(
         .toList();
   }
 
-  /**
-   * Returns the group of a zone ({@code terminal/zone}) or a resource ({@code terminal/zone/name}).
-   * Without an override, zones that differ only in a trailing number go to consecutive groups.
-   *
-   * @throws IllegalArgumentException if the terminal is unknown or the zone is missing
-   */
+  public ShardMap getShardMap() {
+    return new ShardMap(terminals, List.of());
+  }
+
+  /** See {@link ShardMap#getGroup}. */
   public int getGroup(String zoneOrResource) {
-    String terminalName = Names.getTerminal(zoneOrResource);
-    Terminal terminal = terminals.get(terminalName);
-    if (terminal == null) {
-      throw new InvalidInputException(ReasonCode.UNKNOWN_TERMINAL, terminalName);
-    }
-    int zoneEnd = zoneOrResource.indexOf('/', terminalName.length() + 1);
-    String zone =
-        zoneOrResource.substring(
-            terminalName.length() + 1, zoneEnd < 0 ? zoneOrResource.length() : zoneEnd);
-    Integer override = terminal.zoneOverrides().get(zone);
-    if (override != null) {
-      return override;
-    }
-    int numberStart = zone.length();
-    while (numberStart > 0
-        && zone.length() - numberStart < 9
-        && zone.charAt(numberStart - 1) >= '0'
-        && zone.charAt(numberStart - 1) <= '9') {
-      numberStart--;
-    }
-    long number =
-        numberStart == zone.length() ? 0 : Long.parseLong(zone, numberStart, zone.length(), 10);
-    long prefixHash = zone.substring(0, numberStart).hashCode();
-    return terminal.groups().get(Math.floorMod(prefixHash + number, terminal.groups().size()));
+    return getShardMap().getGroup(zoneOrResource);
   }
 
   /** Returns whether {@code principal} is granted at least one terminal of {@code group}. */
   public boolean hasGrantInGroup(Principal principal, int group) {
-    return terminals.entrySet().stream()
-        .anyMatch(
-            terminal ->
-                terminal.getValue().usesGroup(group) && isGranted(principal, terminal.getKey()));
+    return streamTerminals(group).anyMatch(terminal -> isGranted(principal, terminal));
   }
 
   /** Returns the other groups that share a terminal with {@code group}. */
   public BitSet findNeighborGroups(int group) {
     BitSet neighbors = new BitSet();
-    for (Terminal terminal : terminals.values()) {
-      if (terminal.usesGroup(group)) {
-        terminal.groups().forEach(neighbors::set);
-        terminal.zoneOverrides().values().forEach(neighbors::set);
-      }
-    }
+    streamTerminals(group)
+        .forEach(terminal -> getShardMap().listUsedGroups(terminal).forEach(neighbors::set));
     neighbors.clear(group);
     return neighbors;
+  }
+
+  private Stream<String> streamTerminals(int group) {
+    ShardMap shardMap = getShardMap();
+    return terminals.keySet().stream().filter(terminal -> shardMap.usesGroup(terminal, group));
   }
 }

@@ -202,9 +202,7 @@ public final class Explainer {
   /** Returns the groups in which the decision is known or likely to have parts. */
   private Set<Integer> describeLocalState(DecisionId id, List<String> reasons) {
     Set<Integer> groups =
-        new TreeSet<>(
-            Objects.requireNonNull(config.terminals().get(Names.getTerminal(id.home()))).groups());
-    groups.add(config.getGroup(id.home()));
+        new TreeSet<>(config.getShardMap().listGroups(Names.getTerminal(id.home())));
     for (Coordinator.Progress progress : coordinator.listProgress(id)) {
       isInProgress = true;
       groups.addAll(progress.groups());

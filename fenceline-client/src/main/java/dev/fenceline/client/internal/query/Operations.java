@@ -5,9 +5,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
-import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Certificate;
@@ -48,12 +46,7 @@ public final class Operations implements ClusterOperations {
   public CompletableFuture<Void> connectTerminals(Collection<String> terminals) {
     Set<Integer> groups = new TreeSet<>();
     for (String name : terminals) {
-      ClusterConfig.Terminal terminal = environment.config().terminals().get(name);
-      if (terminal == null) {
-        throw new IllegalArgumentException("unknown terminal " + Names.quote(name));
-      }
-      groups.addAll(terminal.groups());
-      groups.addAll(terminal.zoneOverrides().values());
+      groups.addAll(environment.config().getShardMap().listGroups(name));
     }
     return CompletableFuture.allOf(dispatcher.startWait(new ConnectCall(sessions, groups)));
   }

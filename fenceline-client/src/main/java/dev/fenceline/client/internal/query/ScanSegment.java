@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -82,11 +81,9 @@ record ScanSegment(int group, ScanSelection selection) {
   }
 
   private static List<ScanSegment> splitTerminal(String prefix, ClusterConfig config) {
-    ClusterConfig.Terminal terminal =
-        Objects.requireNonNull(config.terminals().get(Names.getTerminal(prefix)));
-    Set<Integer> groups = new TreeSet<>(terminal.groups());
-    groups.addAll(terminal.zoneOverrides().values());
-    return groups.stream().map(group -> createSegment(group, prefix)).toList();
+    return config.getShardMap().listGroups(Names.getTerminal(prefix)).stream()
+        .map(group -> createSegment(group, prefix))
+        .toList();
   }
 
   private static ScanSegment createSegment(int group, String prefix) {
