@@ -10,11 +10,18 @@ public final class RefusalException extends Exception implements Reason.Source {
 
   private final ErrorCode code;
   private final transient Reason reason;
+  private final int zoneMoveId;
 
   public RefusalException(ErrorCode code, Reason reason) {
+    this(code, reason, 0);
+  }
+
+  /** Reports that the zone move {@code zoneMoveId} is the cause. */
+  public RefusalException(ErrorCode code, Reason reason, int zoneMoveId) {
     super(reason.formatText(), null, false, false);
     this.code = code;
     this.reason = reason;
+this.zoneMoveId = zoneMoveId;
   }
 
   public RefusalException(ErrorCode code, ReasonCode reasonCode, Object... values) {
@@ -42,7 +49,7 @@ public final class RefusalException extends Exception implements Reason.Source {
   }
 
   public Refusal toRefusal(boolean hasReasonCodes) {
-    Refusal.Builder refusal = Refusal.newBuilder().setCode(code);
+    Refusal.Builder refusal = Refusal.newBuilder().setCode(code).setZoneMoveId(zoneMoveId);
     return hasReasonCodes
         ? refusal.addAllReasons(reason.encode()).build()
         : refusal.setMessage(reason.formatText()).build();

@@ -106,7 +106,9 @@ public final class ParsedAttempt {
     if (attempt.getSerializedSize() != bytes.size()) {
       throw new InvalidInputException(ReasonCode.ATTEMPT_HAS_UNKNOWN_FIELD);
     }
-    int homeGroup = checkDecision(config, attempt.getDecision());
+    checkDecision(config, attempt.getDecision());
+    // Replicas parse with the changes that they have learned, so the moves must not matter here.
+    int homeGroup = attempt.hasHomeGroup() ? attempt.getHomeGroup() : config.getShardMap().getOriginalGroup(attempt.getDecision().getHome());
     checkCount(
         ReasonCode.CANDIDATE_COUNT_OUT_OF_RANGE, attempt.getCandidatesCount(), Limits.MAX_BRANCHES);
     checkCount(

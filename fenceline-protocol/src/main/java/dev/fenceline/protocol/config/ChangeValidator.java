@@ -1,5 +1,7 @@
 package dev.fenceline.protocol.config;
 
+import dev.fenceline.protocol.InvalidInputException;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Names;
@@ -50,7 +52,8 @@ final class ChangeValidator {
       }
       case RESTORE_START -> checkGroup(change.getRestoreStart().getGroup());
       case RESTORE_RESUMPTION -> checkGroup(change.getRestoreResumption().getRestore().getGroup());
-      case VERSION -> {}
+      case ZONE_MOVE_START -> checkZoneMove(change.getZoneMoveStart());
+case VERSION, ZONE_MOVE_END -> {}
       case KIND_NOT_SET -> checkCondition(false, "its kind is unknown to this release");
     }
   }
@@ -89,6 +92,24 @@ final class ChangeValidator {
     checkCondition(terminal.getGroupsCount() > 0, "the terminal has no group");
     terminal.getGroupsList().forEach(this::checkGroup);
     terminal.getZoneOverridesList().forEach(zone -> checkGroup(zone.getGroup()));
+  }
+
+  private void checkZoneMove(ZoneMoveStart start) {
+    checkGroup(start.getSource());
+    checkGroup(start.getTarget());
+    checkCondition(start.getSource() != start.getTarget(), "the source is the target");
+    String selector = start.getSelector();
+    try {
+      Names.checkZone(selector);
+      ShardMap shardMap = config.getShardMap();
+      checkCondition(
+          selector.endsWith("/*")
+              ? shardMap.listGroups(Names.getTerminal(selector)).contains(start.getSource())
+              : shardMap.getGroup(selector) == start.getSource(),
+          "group=%d does not hold %s".formatted(start.getSource(), Names.quote(selector)));
+    } catch (InvalidInputException exception) {
+      checkCondition(false, String.valueOf(exception.getMessage()));
+    }
   }
 
   private void checkGroup(int group) {

@@ -206,7 +206,7 @@ public record ClusterConfig(
   }
 
   public ShardMap getShardMap() {
-    return new ShardMap(terminals, List.of());
+    return new ShardMap(terminals, log.listZoneMoves());
   }
 
   /** See {@link ShardMap#getGroup}. */

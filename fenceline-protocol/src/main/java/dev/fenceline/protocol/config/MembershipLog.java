@@ -1,5 +1,8 @@
 package dev.fenceline.protocol.config;
 
+import dev.fenceline.protocol.wire.ZoneSeal;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
+import dev.fenceline.protocol.wire.ZoneMoveEnd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
@@ -39,7 +42,8 @@ public final class MembershipLog {
   private final Map<Integer, Long> startedEpochsByGroup = new HashMap<>();
   private final List<RecoveryRecord> recoveries = new ArrayList<>();
   private final BitSet excludedGroups = new BitSet();
-  private int recoveryGeneration;
+  private List<ZoneMove> zoneMoves = List.of();
+private int recoveryGeneration;
 
   private final ProtocolVersion initialVersion;
   private ProtocolVersion protocolVersion;
@@ -207,6 +211,27 @@ public final class MembershipLog {
         : null;
   }
 
+  /** Lists the zone moves in ascending id. */
+  public List<ZoneMove> listZoneMoves() {
+    return zoneMoves;
+  }
+
+  public @Nullable ZoneMove findOpenZoneMove() {
+    ZoneMove last = zoneMoves.isEmpty() ? null : zoneMoves.get(zoneMoves.size() - 1);
+    return last != null && last.state() == ZoneMove.State.OPEN ? last : null;
+  }
+
+  /** Returns the seal of the move {@code id}, or null unless it is completed. */
+  public @Nullable ZoneSeal findZoneSeal(int id) {
+    for (SignedChange signed : listChangesAfter(id)) {
+      MembershipChange change = parseChange(signed);
+      if (change.hasZoneMoveEnd() && change.getZoneMoveEnd().getMoveId() == id) {
+        return change.getZoneMoveEnd().hasSeal() ? change.getZoneMoveEnd().getSeal() : null;
+      }
+    }
+    return null;
+  }
+
   /** Returns whether a recovery has excluded {@code group} because of a fork. */
   public boolean isExcluded(int group) {
     return excludedGroups.get(group);
@@ -274,6 +299,7 @@ public final class MembershipLog {
     log.recoveries.addAll(recoveries);
     log.excludedGroups.or(excludedGroups);
     log.recoveryGeneration = recoveryGeneration;
+log.zoneMoves = zoneMoves;
     appended.forEach(log::addChange);
     return log;
   }
@@ -307,9 +333,34 @@ public final class MembershipLog {
       recoveries.add(change.getRecovery());
       change.getRecovery().getExcludedGroupsList().forEach(excludedGroups::set);
       recoveryGeneration = change.getGeneration();
-    } else if (change.hasVersion()) {
+    } else if (change.hasZoneMoveStart()) {
+startZoneMove(change.getGeneration(), change.getZoneMoveStart());
+} else if (change.hasZoneMoveEnd()) {
+endZoneMove(change.getZoneMoveEnd());
+} else if (change.hasVersion()) {
       raiseVersion(change.getVersion().getProtocolVersion());
     }
+  }
+
+  private void startZoneMove(int id, ZoneMoveStart start) {
+    ZoneMove open = findOpenZoneMove();
+    if (open != null) {
+      throw new ConfigException(
+          "the move of %s to group=%d is unfinished; a cluster has one open move".formatted(open.selector(), open.target()));
+    }
+    List<ZoneMove> moves = new ArrayList<>(zoneMoves);
+    moves.add(new ZoneMove(id, start.getSelector(), start.getSource(), start.getTarget(), ZoneMove.State.OPEN));
+    zoneMoves = List.copyOf(moves);
+  }
+
+  private void endZoneMove(ZoneMoveEnd end) {
+    ZoneMove open = findOpenZoneMove();
+    if (open == null || open.id() != end.getMoveId()) {
+      throw new ConfigException("the zone move with id=%d is not open".formatted(end.getMoveId()));
+    }
+    List<ZoneMove> moves = new ArrayList<>(zoneMoves);
+    moves.set(moves.size() - 1, open.withState(end.hasSeal() ? ZoneMove.State.COMPLETED : ZoneMove.State.CANCELLED));
+    zoneMoves = List.copyOf(moves);
   }
 
   private void raiseVersion(int number) {

@@ -37,6 +37,8 @@ public final class Digests {
     SIGNED_STATEMENT(25),
     RECOVERY_PLAN(30),
     REPAIR_NAME(31),
+    ZONE_MOVE_REQUEST(32),
+    ZONE_PAGE(33),
     TOKEN(40),
     SEALED_RECEIPT(41),
     RELAYED_FRAME(13);
