@@ -6,6 +6,7 @@ import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,9 @@ public interface ClusterOperations {
 
   /** As the operator, orders one step of the acceptance of a restore, and certifies its reply. */
   CompletableFuture<Certificate> submitRestoreStep(int group, RestoreRequest step);
+
+  /** Orders one step of a zone move, and returns the certificate of its {@code ZoneMoveStatus}. */
+  CompletableFuture<Certificate> submitZoneMoveStep(int group, ZoneMoveRequest step);
 
   /** Runs any query, with the guarantees of a read. */
   CompletableFuture<QueryResult> runQuery(int group, Query query);

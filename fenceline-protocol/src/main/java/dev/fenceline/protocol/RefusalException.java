@@ -21,7 +21,7 @@ public final class RefusalException extends Exception implements Reason.Source {
     super(reason.formatText(), null, false, false);
     this.code = code;
     this.reason = reason;
-this.zoneMoveId = zoneMoveId;
+    this.zoneMoveId = zoneMoveId;
   }
 
   public RefusalException(ErrorCode code, ReasonCode reasonCode, Object... values) {

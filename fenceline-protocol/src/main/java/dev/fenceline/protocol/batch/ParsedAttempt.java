@@ -108,7 +108,10 @@ public final class ParsedAttempt {
     }
     checkDecision(config, attempt.getDecision());
     // Replicas parse with the changes that they have learned, so the moves must not matter here.
-    int homeGroup = attempt.hasHomeGroup() ? attempt.getHomeGroup() : config.getShardMap().getOriginalGroup(attempt.getDecision().getHome());
+    int homeGroup =
+        attempt.hasHomeGroup()
+            ? attempt.getHomeGroup()
+            : config.getShardMap().getOriginalGroup(attempt.getDecision().getHome());
     checkCount(
         ReasonCode.CANDIDATE_COUNT_OUT_OF_RANGE, attempt.getCandidatesCount(), Limits.MAX_BRANCHES);
     checkCount(

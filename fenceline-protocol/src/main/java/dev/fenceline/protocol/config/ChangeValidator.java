@@ -1,9 +1,8 @@
 package dev.fenceline.protocol.config;
 
-import dev.fenceline.protocol.InvalidInputException;
-import dev.fenceline.protocol.wire.ZoneMoveStart;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.InvalidInputException;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Keyring;
@@ -12,6 +11,7 @@ import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.protocol.wire.TerminalAddition;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
 
 /** Checks an untrusted membership change against the configuration that it extends. */
 final class ChangeValidator {
@@ -53,7 +53,7 @@ final class ChangeValidator {
       case RESTORE_START -> checkGroup(change.getRestoreStart().getGroup());
       case RESTORE_RESUMPTION -> checkGroup(change.getRestoreResumption().getRestore().getGroup());
       case ZONE_MOVE_START -> checkZoneMove(change.getZoneMoveStart());
-case VERSION, ZONE_MOVE_END -> {}
+      case VERSION, ZONE_MOVE_END -> {}
       case KIND_NOT_SET -> checkCondition(false, "its kind is unknown to this release");
     }
   }

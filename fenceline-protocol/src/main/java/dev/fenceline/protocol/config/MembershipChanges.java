@@ -139,9 +139,18 @@ public final class MembershipChanges {
       case RECOVERY ->
           "sign the recovery plan " + Digests.formatHex(change.getRecovery().getPlanDigest());
       case VERSION -> "switch to protocol version " + change.getVersion().getProtocolVersion();
-      case ZONE_MOVE_START -> "start the move of %s from group %d to group %d".formatted(change.getZoneMoveStart().getSelector(), change.getZoneMoveStart().getSource(), change.getZoneMoveStart().getTarget());
-case ZONE_MOVE_END -> "%s the zone move %d".formatted(change.getZoneMoveEnd().hasSeal() ? "complete" : "cancel", change.getZoneMoveEnd().getMoveId());
-case KIND_NOT_SET -> "unknown";
+      case ZONE_MOVE_START ->
+          "start the move of %s from group %d to group %d"
+              .formatted(
+                  change.getZoneMoveStart().getSelector(),
+                  change.getZoneMoveStart().getSource(),
+                  change.getZoneMoveStart().getTarget());
+      case ZONE_MOVE_END ->
+          "%s the zone move %d"
+              .formatted(
+                  change.getZoneMoveEnd().hasSeal() ? "complete" : "cancel",
+                  change.getZoneMoveEnd().getMoveId());
+      case KIND_NOT_SET -> "unknown";
     };
   }
 

@@ -1,8 +1,5 @@
 package dev.fenceline.protocol.config;
 
-import dev.fenceline.protocol.wire.ZoneSeal;
-import dev.fenceline.protocol.wire.ZoneMoveStart;
-import dev.fenceline.protocol.wire.ZoneMoveEnd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
@@ -17,6 +14,9 @@ import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.ZoneMoveEnd;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -43,7 +43,7 @@ public final class MembershipLog {
   private final List<RecoveryRecord> recoveries = new ArrayList<>();
   private final BitSet excludedGroups = new BitSet();
   private List<ZoneMove> zoneMoves = List.of();
-private int recoveryGeneration;
+  private int recoveryGeneration;
 
   private final ProtocolVersion initialVersion;
   private ProtocolVersion protocolVersion;
@@ -299,7 +299,7 @@ private int recoveryGeneration;
     log.recoveries.addAll(recoveries);
     log.excludedGroups.or(excludedGroups);
     log.recoveryGeneration = recoveryGeneration;
-log.zoneMoves = zoneMoves;
+    log.zoneMoves = zoneMoves;
     appended.forEach(log::addChange);
     return log;
   }
@@ -334,10 +334,10 @@ log.zoneMoves = zoneMoves;
       change.getRecovery().getExcludedGroupsList().forEach(excludedGroups::set);
       recoveryGeneration = change.getGeneration();
     } else if (change.hasZoneMoveStart()) {
-startZoneMove(change.getGeneration(), change.getZoneMoveStart());
-} else if (change.hasZoneMoveEnd()) {
-endZoneMove(change.getZoneMoveEnd());
-} else if (change.hasVersion()) {
+      startZoneMove(change.getGeneration(), change.getZoneMoveStart());
+    } else if (change.hasZoneMoveEnd()) {
+      endZoneMove(change.getZoneMoveEnd());
+    } else if (change.hasVersion()) {
       raiseVersion(change.getVersion().getProtocolVersion());
     }
   }
@@ -346,10 +346,13 @@ endZoneMove(change.getZoneMoveEnd());
     ZoneMove open = findOpenZoneMove();
     if (open != null) {
       throw new ConfigException(
-          "the move of %s to group=%d is unfinished; a cluster has one open move".formatted(open.selector(), open.target()));
+          "the move of %s to group=%d is unfinished; a cluster has one open move"
+              .formatted(open.selector(), open.target()));
     }
     List<ZoneMove> moves = new ArrayList<>(zoneMoves);
-    moves.add(new ZoneMove(id, start.getSelector(), start.getSource(), start.getTarget(), ZoneMove.State.OPEN));
+    moves.add(
+        new ZoneMove(
+            id, start.getSelector(), start.getSource(), start.getTarget(), ZoneMove.State.OPEN));
     zoneMoves = List.copyOf(moves);
   }
 
@@ -359,7 +362,9 @@ endZoneMove(change.getZoneMoveEnd());
       throw new ConfigException("the zone move with id=%d is not open".formatted(end.getMoveId()));
     }
     List<ZoneMove> moves = new ArrayList<>(zoneMoves);
-    moves.set(moves.size() - 1, open.withState(end.hasSeal() ? ZoneMove.State.COMPLETED : ZoneMove.State.CANCELLED));
+    moves.set(
+        moves.size() - 1,
+        open.withState(end.hasSeal() ? ZoneMove.State.COMPLETED : ZoneMove.State.CANCELLED));
     zoneMoves = List.copyOf(moves);
   }
 

@@ -5,6 +5,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
+import dev.fenceline.client.internal.group.ZoneMoveCall;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Environment;
@@ -17,6 +18,7 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ResumePruningRequest;
 import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -81,6 +83,16 @@ public final class Operations implements ClusterOperations {
   public CompletableFuture<Certificate> submitRestoreStep(int group, RestoreRequest step) {
     checkAccess(group, Principal.Role.OPERATOR);
     return dispatcher.startCall(new RestoreCall(sessions, group, step));
+  }
+
+  @Override
+  public CompletableFuture<Certificate> submitZoneMoveStep(int group, ZoneMoveRequest step) {
+    checkGroup(group);
+    return CompletableFuture.supplyAsync(sessions::createMessageId, dispatcher::execute)
+        .thenCompose(
+            nonce ->
+                dispatcher.startCall(
+                    new ZoneMoveCall(sessions, group, step.toBuilder().setNonce(nonce).build())));
   }
 
   @Override
