@@ -25,6 +25,14 @@ final class AppliedCopies {
     rows.putRow(createKey(retentionDate, location), result);
   }
 
+  /** Keeps the copy of a result, if it has one, until {@code newRetentionDate}. */
+  void extendCopy(long retentionDate, long newRetentionDate, long location) {
+    byte[] copy = rows.getRow(createKey(retentionDate, location));
+    if (copy != null) {
+      putCopy(newRetentionDate, location, copy);
+    }
+  }
+
   /**
    * Prefers a copy to the result's block, whose size it passes to {@code onBlockRead}. Returns null
    * if the result is pruned.

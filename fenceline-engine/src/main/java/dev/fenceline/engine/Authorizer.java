@@ -13,6 +13,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -108,6 +109,10 @@ final class Authorizer {
     return config.log();
   }
 
+  ShardMap getShardMap() {
+    return config.getShardMap();
+  }
+
   long getKeyEpoch() {
     return config.log().getKeyEpoch(group);
   }
@@ -168,14 +173,14 @@ final class Authorizer {
   /**
    * Returns a number for the resource's terminal, which has a meaning only in this instance.
    *
-   * @throws IllegalArgumentException if {@code name} is not a resource of this group
+   * @throws IllegalArgumentException if this group can have no copy of {@code name}. {@link
+   *     ZoneOwnership} tells whether it serves one.
    */
   int checkResource(String name) {
     Names.checkResource(name);
-    int resourceGroup = config.getGroup(name);
-    if (resourceGroup != group) {
+    if (!getShardMap().mayCertify(name, group)) {
       throw new InvalidInputException(
-          ReasonCode.RESOURCE_IN_OTHER_GROUP, name, resourceGroup, group);
+          ReasonCode.RESOURCE_IN_OTHER_GROUP, name, config.getGroup(name), group);
     }
     return Objects.requireNonNull(terminalIndexes.get(Names.getTerminal(name)));
   }

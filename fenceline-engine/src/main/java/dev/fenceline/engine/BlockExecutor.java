@@ -78,6 +78,7 @@ final class BlockExecutor {
   private final Settlements settlements;
   private final RestoreRequests restores;
   private final ForeignResults foreignResults;
+  private final ZoneMoveRequests zoneMoves;
 
   private int preparedByteCount;
 
@@ -93,6 +94,7 @@ final class BlockExecutor {
     this.home = new HomeRequests(state, parallelAttempts);
     this.participant = new ParticipantRequests(state, parallelAttempts);
     this.foreignResults = new ForeignResults(state, settlements, parallelAttempts);
+    this.zoneMoves = new ZoneMoveRequests(state);
     this.restores =
         new RestoreRequests(
             state,
@@ -162,6 +164,9 @@ final class BlockExecutor {
 
     state.resources.prepareParts(List.of());
     appendApplied(results);
+    if (state.export != null) {
+      state.export.appendChanges();
+    }
     if (!reads.isEmpty()) {
       answerReads(reads, results);
     }
@@ -313,6 +318,7 @@ final class BlockExecutor {
 
       case GET_WATERMARK ->
           participant.issueWatermark(sender, request.getGetWatermark().getHomeGroup());
+      case ZONE_MOVE -> zoneMoves.executeStep(sender, request.getZoneMove());
       case RESTORE ->
           Objects.requireNonNullElseGet(
               restores.executeStep(sender, request.getRestore()),

@@ -5,6 +5,7 @@ import com.google.protobuf.WireFormat;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.wire.DecisionKey;
+import java.util.Arrays;
 
 /**
  * Reads the fields of a decision id without parsing it. After the key space and the date, an id has
@@ -38,6 +39,19 @@ final class DecisionIds {
     System.arraycopy(id, HOME_OFFSET, key, 1, homeLength);
     System.arraycopy(id, nameOffset, key, 1 + homeLength, nameLength);
     return new RowKey(key);
+  }
+
+  /** Returns the decision of a primary or secondary row with {@code date}. */
+  static DecisionKey parseNameKey(RowKey nameKey, long date) {
+    byte[] key = nameKey.getBytes();
+    int end =
+        skipTextField(
+            key,
+            skipTextField(key, 1, DecisionKey.HOME_FIELD_NUMBER),
+            DecisionKey.NAME_FIELD_NUMBER);
+    return KeySpace.parseRow(DecisionKey.parser(), Arrays.copyOfRange(key, 1, end)).toBuilder()
+        .setDate(date)
+        .build();
   }
 
   private static int findNameOffset(RowKey decisionId) {

@@ -43,12 +43,14 @@ final class DecisionIndex {
   final DatedDecisionRows datedRows;
   final AppliedCopies copies;
   final DecisionMigration migration;
+  final DecisionTransfer transfer;
 
   private final NamedDecisionRows namedRows;
   private final WriteBuffer rows;
   private final Retention retention;
   private final ExecutionRules rules;
   private final MessageWriter writer = new MessageWriter();
+  private @Nullable ZoneExport export;
 
   DecisionIndex(
       ClusterConfig config,
@@ -67,6 +69,12 @@ final class DecisionIndex {
     migration =
         new DecisionMigration(
             rows, datedRows, namedRows, copies, retention, state.getDecisionMigration());
+    transfer = new DecisionTransfer(this, rows, namedRows, retention);
+  }
+
+  /** Sets the receiver of all further changes of outcomes. */
+  void setExport(@Nullable ZoneExport newExport) {
+    export = newExport;
   }
 
   /** Returns the key of a valid decision's dated row, which also identifies it in memory. */
@@ -144,12 +152,17 @@ final class DecisionIndex {
         && leaseEnd < findGuaranteedLeaseEnd(decisionId).orElse(Long.MIN_VALUE)) {
       namedRows.putRow(
           decisionId, readNamedRow(decisionId).toBuilder().setGuaranteedLeaseEnd(leaseEnd).build());
+      indexOutcome(decisionId);
     }
   }
 
   /** Adds a recorded outcome to {@code verdict}, and how long it is retained. */
   Verdict.Builder addOutcome(Verdict.Builder verdict, RowKey decisionId, DecisionOutcome outcome) {
     findGuaranteedLeaseEnd(decisionId).ifPresent(verdict::setLastLeaseEnd);
+    DecisionRow row = getRow(decisionId);
+    if (row.hasRecordingGroup()) {
+      verdict.setRecordingGroup(row.getRecordingGroup());
+    }
     return verdict.setOutcome(outcome);
   }
 
@@ -216,7 +229,13 @@ final class DecisionIndex {
 
   /** Requires an undecided decision, and an attempt whose retention date is not pruned. */
   void recordRelease(ParsedAttempt attempt, RowKey decisionId, byte[] release) {
-    writeRow(decisionId, UNDECIDED_ROW);
+    DecisionRow row = getRow(decisionId);
+    if (row.getAppliedLocationsCount() == 0) {
+      writeRow(decisionId, UNDECIDED_ROW);
+    } else if (!row.hasOutcome()) {
+      // The home zone has moved on, and this group has a part of the winner.
+      appendFields(decisionId, UNDECIDED_ROW);
+    }
     rows.putRow(createReleaseKey(attempt), release);
   }
 
@@ -251,6 +270,17 @@ final class DecisionIndex {
       if (!row.hasLastLeaseEnd()) {
         namedRows.putRow(decisionId, row.toBuilder().setLastLeaseEnd(lastLeaseEnd).build());
       }
+    }
+  }
+
+  /**
+   * Keeps a compensation's part in a group that has no part of the original, since its zone has
+   * moved.
+   */
+  void retainCompensation(RowKey decisionId, long retentionDate) {
+    NamedDecisionRow row = readNamedRow(decisionId);
+    if (!row.hasLastLeaseEnd() && retentionDate > row.getDate()) {
+      namedRows.putRow(decisionId, row.toBuilder().setLastLeaseEnd(retentionDate).build());
     }
   }
 
@@ -368,7 +398,7 @@ final class DecisionIndex {
   }
 
   /** Returns the stored row, or else a new one with the content of any dated rows. */
-  private NamedDecisionRow readNamedRow(RowKey decisionId) {
+  NamedDecisionRow readNamedRow(RowKey decisionId) {
     NamedDecisionRow row = namedRows.findRow(decisionId);
     return row == null ? migration.convertRows(decisionId) : row;
   }
@@ -408,6 +438,8 @@ final class DecisionIndex {
   private void indexOutcome(RowKey decisionId) {
     if (!rules.retainsCommitsByLeaseEnd()) {
       datedRows.names.addOutcome(decisionId);
+    } else if (export != null) {
+      export.onOutcomeChanged(decisionId);
     }
   }
 

@@ -17,6 +17,7 @@ import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.EngineRow;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -28,6 +29,7 @@ import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.ZoneMoveRowOrBuilder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,8 @@ final class GroupState {
 
   final GroupClock clock;
   final Retention retention;
+  final ZoneMoveRows zoneMoves;
+  final ZoneOwnership ownership;
   final RowCache cache;
   final BlockBudget budget;
   final ResourceTable resources;
@@ -66,6 +70,9 @@ final class GroupState {
 
   /** Null until a block carries one. The cluster file applies until then. */
   @Nullable GroupConfig groupConfig;
+
+  /** Set while the group copies a zone that it still serves. */
+  @Nullable ZoneExport export;
 
   private boolean isConfigChanged;
 
@@ -106,12 +113,15 @@ final class GroupState {
     clock = new GroupClock(config, group, row.getClock());
     retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
 
+    zoneMoves = new ZoneMoveRows(reader, new WriteBuffer(reader, hashSeed));
+    ownership = new ZoneOwnership(group, authorizer, clock, zoneMoves);
     cache = new RowCache(config.getSetting(Setting.ENGINE_CACHE_BYTES));
     budget = new BlockBudget(rules, cache);
     resources =
         new ResourceTable(
             rules,
             authorizer,
+            ownership,
             budget,
             reader,
             new WriteBuffer(reader, hashSeed),
@@ -146,6 +156,28 @@ final class GroupState {
     claims.restoreClaims(reader, resources);
     commitOrder.restoreCommits(reader);
     adoptConfiguredRules();
+    // The pages already have the changes that the redo log has repeated.
+    updateZoneMoves();
+  }
+
+  /** Must follow each change of the configuration, and of the phase of a zone move. */
+  void updateZoneMoves() {
+    if (export != null) {
+      export.appendChanges();
+    }
+    ownership.updateShardMap();
+    export = null;
+    for (ZoneMove move : ownership.getShardMap().moves()) {
+      ZoneMoveRowOrBuilder row = zoneMoves.getRow(move);
+      if (row.hasExportCursor()
+          && (row.getIsCancelled() || move.state() == ZoneMove.State.CANCELLED)) {
+        zoneMoves.deletePages(move);
+      } else if (row.hasExportCursor() && move.state() == ZoneMove.State.OPEN) {
+        export = new ZoneExport(this, move);
+      }
+    }
+    resources.setExport(export);
+    decisions.setExport(export);
   }
 
   /**
@@ -280,6 +312,7 @@ final class GroupState {
     retention.setConsumers(authorizer.listConsumers());
     groupConfig = newConfig;
     isConfigChanged = true;
+    updateZoneMoves();
   }
 
   /** Returns the group clock as a block with this time would set it. */
@@ -326,6 +359,7 @@ final class GroupState {
     }
     restores.captureChanges(checkpoint);
     recoveryPlans.rows.captureChanges(checkpoint);
+    zoneMoves.captureChanges(checkpoint);
 
     reservations.captureChanges(checkpoint);
     claims.captureChanges(checkpoint);
@@ -366,6 +400,7 @@ final class GroupState {
     decisions.onCheckpointStored(storedSequence);
     backlog.onCheckpointStored(storedSequence);
     recoveryPlans.rows.onCheckpointStored(storedSequence);
+    zoneMoves.onCheckpointStored(storedSequence);
     outbox.onCheckpointStored(storedSequence);
   }
 

@@ -44,8 +44,14 @@ final class HomeRequests {
       throws RefusalException {
     ParsedAttempt attempt = Objects.requireNonNull(request.attempt());
     state.authorizer.checkHomeGroup(attempt.homeGroup());
+    state.ownership.checkNamedHome(attempt);
     state.authorizer.checkAttemptSender(sender, attempt);
-    EncodedVerdict verdict = findVerdict(attempt, decisionId);
+    DecisionRow row = state.decisions.getRow(decisionId);
+    if (row.hasRecordingGroup()) {
+      return Results.encodeVerdict(
+          state.decisions.addOutcome(Results.startVerdict(attempt), decisionId, row.getOutcome()));
+    }
+    EncodedVerdict verdict = findVerdict(attempt, row);
     if (verdict != null) {
       return encodeVerdict(attempt, decisionId, verdict);
     }
@@ -54,6 +60,9 @@ final class HomeRequests {
       return bound.vote();
     }
     state.retention.checkDate(attempt.getDate(), attempt.getRetentionDate());
+    if (state.ownership.hasMoves()) {
+      state.ownership.checkDate(attempt.attempt().getDecision(), attempt.getRetentionDate());
+    }
     GroupFence fence = attempt.getHomeFence();
     if (isExpired(fence)) {
       return encodeVerdict(attempt, decisionId, EncodedVerdict.fromRelease(Results.EXPIRED));
@@ -68,6 +77,7 @@ final class HomeRequests {
       verdict = EncodedVerdict.fromRelease(state.budget.createRelease(sender));
     } else {
       try {
+        state.ownership.checkHome(attempt);
         state.checkExpiryCap(fence);
         state.authorizer.checkTimestampProof();
         checkCompensatedDecision(attempt, decisionId);
@@ -101,6 +111,7 @@ final class HomeRequests {
   ByteString resolveAttempt(Principal sender, ParsedAttempt attempt, List<Certificate> votes)
       throws RefusalException {
     state.authorizer.checkHomeGroup(attempt.homeGroup());
+    state.ownership.checkNamedHome(attempt);
     AttemptResolution resolution = new AttemptResolution(state, sender, attempt);
     ReservedAttempt bound =
         state.reservations.findAttempt(DecisionIndex.createDecisionId(attempt), attempt.id());
@@ -111,7 +122,7 @@ final class HomeRequests {
 
   ByteString abortDecision(Principal sender, AbortRequest request) throws RefusalException {
     DecisionKey decision = request.getDecision();
-    state.authorizer.checkHomeGroup(state.authorizer.checkDecision(decision));
+    state.ownership.checkHome(decision, /* isAdmission= */ false);
     state.authorizer.checkGrant(sender, decision.getHome());
     if (request.getIsDateImplicit()
         && state.rules.followsRecoveryPlans()
@@ -127,6 +138,7 @@ final class HomeRequests {
     }
     DecisionOutcome outcome = row.getOutcome();
     if (!DecisionIndex.isDecided(row)) {
+      state.ownership.checkHome(decision, /* isAdmission= */ true);
       if (state.reservations.findBoundAttempt(decision) != null) {
         return Results.encodeVerdict(verdict.setRelease(Results.createRivalRelease(state.rules)));
       }
@@ -137,6 +149,7 @@ final class HomeRequests {
       if (redirection == null || !state.rules.retainsCommitsByLeaseEnd()) {
         state.retention.checkDate(
             decision.getDate(), state.decisions.findRetentionDate(decisionId));
+        state.ownership.checkDate(decision, state.decisions.findRetentionDate(decisionId));
       }
       if (redirection != null) {
         return Results.encodeVerdict(verdict.setRelease(redirection));
@@ -158,8 +171,7 @@ final class HomeRequests {
   }
 
   /** Returns the decision's recorded outcome, or else the attempt's recorded release. */
-  private @Nullable EncodedVerdict findVerdict(ParsedAttempt attempt, RowKey decisionId) {
-    DecisionRow row = state.decisions.getRow(decisionId);
+  private @Nullable EncodedVerdict findVerdict(ParsedAttempt attempt, DecisionRow row) {
     if (DecisionIndex.isDecided(row)) {
       return EncodedVerdict.fromOutcome(row.getOutcome());
     }

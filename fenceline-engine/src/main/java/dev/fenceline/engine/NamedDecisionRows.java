@@ -108,6 +108,11 @@ final class NamedDecisionRows {
     return retention.policy.computeRetentionDate(row.getDate(), row.getLastLeaseEnd());
   }
 
+  /** Must precede a scan of the write buffer. */
+  void flushRows() {
+    cache.flushRows();
+  }
+
   /** Must precede each checkpoint of the write buffer. */
   void prepareCheckpoint() {
     cache.flushRows();

@@ -95,7 +95,7 @@ final class PartRepairs {
   void recordRepair(MissingPart missing) throws RefusalException {
     state.authorizer.checkDecision(missing.getDecision());
     if (missing.hasRepair()) {
-      state.authorizer.checkHomeGroup(state.authorizer.checkDecision(missing.getRepair()));
+      state.ownership.checkCertifier(missing.getRepair(), state.group);
       // No chain of repairs has a cycle.
       RestoreRequests.checkArgument(
           missing
@@ -160,6 +160,8 @@ final class PartRepairs {
 
   private void commitPart(DecisionKey repair, ByteString originalBranchId, ResolvedPart part)
       throws RefusalException {
+    state.ownership.checkHome(repair, /* isAdmission= */ true);
+    state.ownership.checkPart(part, /* isAdmission= */ true);
     RowKey repairId = DecisionIndex.createDecisionId(repair);
     CandidateVote vote =
         state.admission.assessPart(

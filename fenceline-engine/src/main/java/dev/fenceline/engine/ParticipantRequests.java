@@ -41,6 +41,7 @@ final class ParticipantRequests {
       throws RefusalException {
     GroupFence fence = checkParticipant(attempt);
     state.authorizer.checkAttemptSender(sender, attempt);
+    state.ownership.checkNamedHome(attempt);
     DecisionKey decision = attempt.attempt().getDecision();
     RowKey decisionId = DecisionIndex.createDecisionId(attempt);
     ByteString vote = findVote(attempt, decisionId);

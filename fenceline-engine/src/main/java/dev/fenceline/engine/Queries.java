@@ -28,6 +28,7 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.VersionGap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -58,13 +59,18 @@ final class Queries {
         StateMachine.Barrier barrier =
             createResourceBarrier(
                 reader, query.getResource().getResource(), query.getResource().getLeaseLimit());
+        checkOwner(query);
         yield query.getIgnoresReservations() ? StateMachine.Barrier.CLEARED : barrier;
       }
-      case HISTORY ->
-          createResourceBarrier(
-              reader, query.getHistory().getResource(), query.getHistory().getLimit());
+      case HISTORY -> {
+        StateMachine.Barrier barrier =
+            createResourceBarrier(
+                reader, query.getHistory().getResource(), query.getHistory().getLimit());
+        checkOwner(query);
+        yield barrier;
+      }
       case OUTCOME -> {
-        state.authorizer.checkHomeGroup(state.authorizer.checkDecision(query.getOutcome()));
+        checkOwner(query);
         state.authorizer.checkReader(reader, query.getOutcome().getHome());
         yield createOutcomeBarrier(query);
       }
@@ -95,6 +101,22 @@ final class Queries {
     };
   }
 
+  /** A seal may execute between a query's barrier and its answer, so both check. */
+  private void checkOwner(Query query) throws RefusalException {
+    if (query.hasOutcome()) {
+      state.ownership.checkHome(query.getOutcome(), /* isAdmission= */ false);
+    } else if (query.hasResourceList()) {
+      state.ownership.checkNoImport();
+    } else if (query.hasResource()
+        || (query.hasHistory() && !query.getHistory().getAllowsFormerOwner())) {
+      String name =
+          query.hasResource()
+              ? query.getResource().getResource()
+              : query.getHistory().getResource();
+      state.ownership.checkResource(state.resources.getResource(name), /* isAdmission= */ false);
+    }
+  }
+
   private static RefusalException createKindRefusal() {
     return new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.UNKNOWN_QUERY_KIND);
   }
@@ -106,6 +128,9 @@ final class Queries {
   private Answer answerQuery(Principal reader, Query query, ExecutionRules rules) {
     Answer.Builder answer = Answer.newBuilder();
     try {
+      if (state.ownership.hasMoves()) {
+        checkOwner(query);
+      }
       switch (query.getKindCase()) {
         case RESOURCE -> answer.setResource(readResource(query.getResource()));
         case HISTORY -> answer.setHistory(readHistory(query.getHistory(), rules));
@@ -245,11 +270,15 @@ final class Queries {
       return answer.build();
     }
     long firstVersion = resource.history.findFirstVersion(state.retention.getPrunedSequence());
-    if (query.getFromVersion() < firstVersion) {
-      answer.setPrunedVersion(firstVersion - 1);
+    long fromVersion = Math.max(query.getFromVersion(), 1);
+    VersionGap gap = resource.history.findGap(fromVersion);
+    long endVersion =
+        gap == null ? resource.version + 1 : Math.max(fromVersion, gap.getFirstVersion());
+    long version = Math.min(Math.max(fromVersion, firstVersion), endVersion);
+    if (fromVersion < version) {
+      answer.setPrunedVersion(version - 1);
     }
-    long version = Math.max(query.getFromVersion(), firstVersion);
-    int count = (int) Math.min(query.getLimit(), resource.version - version + 1);
+    int count = (int) Math.min(query.getLimit(), endVersion - version);
     LongArrayList locations = resource.history.listLocations(version, count);
     long blockSequence = 0;
     int readBytes = 0;
@@ -273,6 +302,9 @@ final class Queries {
       }
     }
     state.budget.addCost(readBytes);
+    if (gap != null && version == endVersion) {
+      answer.setForeignVersion(gap.getLastVersion());
+    }
     return answer.setHasMore(version <= resource.version).build();
   }
 
@@ -336,8 +368,15 @@ final class Queries {
                     .findGuaranteedLeaseEnd(DecisionIndex.createDecisionId(decision))
                     .orElse(0)));
       }
-    } else if (isDateImplicit && rules.retainsCommitsByLeaseEnd()) {
-      answer.setFirstCoveredDate(Math.min(state.retention.getDateFloor(), requested.getDate()));
+    } else {
+      state.ownership.checkDate(decision, findRetentionDate(decision));
+      if (isDateImplicit && rules.retainsCommitsByLeaseEnd()) {
+        long dateFloor =
+            Math.max(
+                state.retention.getDateFloor(),
+                state.ownership.getPrunedBeforeDate(decision.getHome()));
+        answer.setFirstCoveredDate(Math.min(dateFloor, requested.getDate()));
+      }
     }
     return answer.build();
   }

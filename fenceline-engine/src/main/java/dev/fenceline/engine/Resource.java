@@ -39,6 +39,9 @@ final class Resource extends RowCache.Entry {
   /** Null if the resource has no unsettled entry and no claim. */
   @Nullable Contention contention;
 
+  /** Cached by {@link ZoneOwnership}, once the cluster has a zone move. */
+  ZoneOwnership.@Nullable Placement placement;
+
   /** The last part that {@link PartResolver} saw this resource in, and the effect's position. */
   long lastPartNumber;
 

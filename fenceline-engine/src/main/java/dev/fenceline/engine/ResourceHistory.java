@@ -6,14 +6,19 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.wire.HistoryChunk;
 import dev.fenceline.protocol.wire.ResourceRow;
+import dev.fenceline.protocol.wire.VersionGap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps each version of one resource to the location of its {@link Applied} result. Full chunks are
- * rows of their own; the versions after them are part of the resource's row.
+ * rows of their own; the versions after them are part of the resource's row. The versions that
+ * other groups have given take no entry, so an entry's ordinal can be below its version.
  */
 final class ResourceHistory {
   static final int CHUNK_SIZE = 64;
@@ -25,6 +30,7 @@ final class ResourceHistory {
   private long[] tail;
 
   private int tailLength;
+  private List<VersionGap> gaps;
   private long chunkCount;
   private long firstChunkIndex;
 
@@ -36,7 +42,8 @@ final class ResourceHistory {
     this.rows = rows;
     this.tail = decodeChunk(row.getHistoryTail()).toLongArray();
     this.tailLength = tail.length;
-    this.chunkCount = row.getVersion() / CHUNK_SIZE;
+    this.gaps = row.getVersionGapsList();
+    this.chunkCount = toOrdinal(row.getVersion()) / CHUNK_SIZE;
     this.firstChunkIndex = row.getFirstChunkIndex();
   }
 
@@ -74,20 +81,69 @@ final class ResourceHistory {
     }
     while (low < high) {
       long middle = (low + high) >>> 1;
-      if (Outbox.getSequence(listLocations(middle, 1).getLong(0)) <= prunedSequence) {
+      if (Outbox.getSequence(listEntries(middle, 1).getLong(0)) <= prunedSequence) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low;
+    return toVersion(low);
   }
 
-  /** Requires that all {@code count} versions exist and are not pruned. */
+  /** Returns the first gap that ends at or after {@code version}, or null. */
+  @Nullable VersionGap findGap(long version) {
+    return gaps.stream().filter(gap -> gap.getLastVersion() >= version).findFirst().orElse(null);
+  }
+
+  /**
+   * Records that other groups have given the versions after the last entry, through {@code
+   * version}. Returns the resource's version, which is never below that entry's.
+   */
+  long skipVersions(long version) {
+    long lastOwnVersion = toVersion(chunkCount * CHUNK_SIZE + tailLength);
+    List<VersionGap> newGaps = new ArrayList<>(gaps);
+    newGaps.removeIf(gap -> gap.getFirstVersion() > lastOwnVersion);
+    if (version > lastOwnVersion) {
+      newGaps.add(
+          VersionGap.newBuilder()
+              .setFirstVersion(lastOwnVersion + 1)
+              .setLastVersion(version)
+              .build());
+    }
+    gaps = newGaps;
+    return Math.max(version, lastOwnVersion);
+  }
+
+  /** Requires that this group has given all {@code count} versions, and that none is pruned. */
   LongArrayList listLocations(long fromVersion, int count) {
+    return listEntries(toOrdinal(fromVersion), count);
+  }
+
+  /** Requires a version that is in no gap, or ends one. */
+  private long toOrdinal(long version) {
+    long ordinal = version;
+    for (VersionGap gap : gaps) {
+      ordinal -= gap.getLastVersion() <= version ? countVersions(gap) : 0;
+    }
+    return ordinal;
+  }
+
+  private long toVersion(long ordinal) {
+    long version = ordinal;
+    for (VersionGap gap : gaps) {
+      version += gap.getFirstVersion() <= version ? countVersions(gap) : 0;
+    }
+    return version;
+  }
+
+  private static long countVersions(VersionGap gap) {
+    return gap.getLastVersion() - gap.getFirstVersion() + 1;
+  }
+
+  private LongArrayList listEntries(long fromOrdinal, int count) {
     LongArrayList locations = new LongArrayList(count);
     while (locations.size() < count) {
-      long index = fromVersion - 1 + locations.size();
+      long index = fromOrdinal - 1 + locations.size();
       LongArrayList chunk = readChunk(index / CHUNK_SIZE);
       int offset = (int) (index % CHUNK_SIZE);
       int length = Math.min(CHUNK_SIZE - offset, count - locations.size());
@@ -101,8 +157,10 @@ final class ResourceHistory {
     long[] capturedTail = tail;
     int capturedLength = tailLength;
     long capturedIndex = firstChunkIndex;
+    List<VersionGap> capturedGaps = gaps;
     return row ->
         row.setFirstChunkIndex(capturedIndex)
+            .addAllVersionGaps(capturedGaps)
             .setHistoryTail(encodeChunk(capturedTail, capturedLength));
   }
 

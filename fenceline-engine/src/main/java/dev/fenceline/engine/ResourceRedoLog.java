@@ -43,6 +43,7 @@ final class ResourceRedoLog {
   private final List<RedoBlock.Builder> pendingBlocks = new ArrayList<>();
   private long partByteCount;
   private long flushedAtMs;
+  private boolean isFlushRequired;
 
   /** A replay splits pages by the checkpoint's rules, so the log must not span two versions. */
   private int checkpointFormatVersion;
@@ -95,6 +96,11 @@ final class ResourceRedoLog {
     }
   }
 
+  /** Makes the next checkpoint write all rows, after a change that the log cannot repeat. */
+  void requireFlush() {
+    isFlushRequired = true;
+  }
+
   boolean isFull() {
     return partByteCount >= MAX_PART_BYTES
         || cache.getChangeCount() >= MAX_DIRTY_PAGES
@@ -115,13 +121,18 @@ final class ResourceRedoLog {
     pendingBlocks.clear();
     boolean isUpgrade = checkpointFormatVersion != rules.getFormatVersion();
     checkpointFormatVersion = rules.getFormatVersion();
-    if (isUpgrade || isFull() || areChangesScattered() || nowMs - flushedAtMs >= flushIntervalMs) {
+    if (isUpgrade
+        || isFlushRequired
+        || isFull()
+        || areChangesScattered()
+        || nowMs - flushedAtMs >= flushIntervalMs) {
       resources.flushResources(checkpoint);
       for (long sequence : rowSequences) {
         checkpoint.addChange(writer -> writer.delete(KeySpace.REDO.createKey(sequence)));
       }
       rowSequences.clear();
       partByteCount = 0;
+      isFlushRequired = false;
       flushedAtMs = nowMs;
       return true;
     }

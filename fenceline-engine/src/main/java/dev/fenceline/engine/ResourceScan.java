@@ -8,6 +8,7 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.protocol.wire.ScanAnswer;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,17 @@ public final class ResourceScan {
           ErrorCode.UPGRADE_PENDING, ProtocolVersion.V4.describeRequirement("a snapshot"));
     }
     checkQuery(state.authorizer, reader);
+    Predicate<String> isRouted = ZoneScans.selectResources(state, query);
+    for (String name : names) {
+      if (!isRouted.test(name)) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT,
+            ReasonCode.RESOURCE_IN_OTHER_GROUP,
+            name,
+            state.ownership.getShardMap().getGroup(name),
+            state.group);
+      }
+    }
     stateToken = state.instanceToken;
     if (query.getTimestamp() == 0) {
       return new ScanBarrier(state, query.getSelection(), state.clock.getTimestamp());
@@ -91,6 +104,7 @@ public final class ResourceScan {
     if (!state.instanceToken.equals(stateToken)) {
       throw new RefusalException(ErrorCode.UNAVAILABLE, "the replica has reloaded its state");
     }
+    Predicate<String> isRouted = ZoneScans.selectResources(state, query);
     if (query.getTimestamp() == 0) {
       return page.build();
     }
@@ -100,6 +114,7 @@ public final class ResourceScan {
         return page.build();
       }
       listNextNames(state, listedName);
+      names.removeIf(isRouted.negate());
       return null;
     }
     String name = names.element();
@@ -225,6 +240,10 @@ public final class ResourceScan {
   }
 
   private RefusalException createExpiry(String cause) {
+    return createExpiry(query, cause);
+  }
+
+  static RefusalException createExpiry(ScanQuery query, String cause) {
     return new RefusalException(
         ErrorCode.SNAPSHOT_EXPIRED,
         "cannot read snapshot_timestamp=%s, because %s; open a new snapshot"

@@ -53,6 +53,7 @@ final class ResourceTable {
 
   private final ExecutionRules rules;
   private final Authorizer authorizer;
+  private final ZoneOwnership ownership;
   private final BlockBudget budget;
   private final StateReader reader;
   private final WriteBuffer historyRows;
@@ -62,6 +63,7 @@ final class ResourceTable {
   private final List<Resource> dirtyResources = new ArrayList<>();
   private final PartResolver resolver;
   private final List<ResolvedPart> preparedParts = new ArrayList<>();
+  private @Nullable ZoneExport export;
   private @Nullable Resource[] slots = new Resource[256];
 
   /** Keeps the compiler from removing the prefetching reads. */
@@ -71,6 +73,7 @@ final class ResourceTable {
   ResourceTable(
       ExecutionRules rules,
       Authorizer authorizer,
+      ZoneOwnership ownership,
       BlockBudget budget,
       StateReader reader,
       WriteBuffer historyRows,
@@ -80,6 +83,7 @@ final class ResourceTable {
     this.listing = new ResourceListing(reader);
     this.rules = rules;
     this.authorizer = authorizer;
+    this.ownership = ownership;
     this.budget = budget;
     this.reader = reader;
     this.historyRows = historyRows;
@@ -103,6 +107,7 @@ final class ResourceTable {
     budget.addCost(
         (long) (part.effects.size() - Limits.MAX_EFFECTS_PER_BRANCH) * BlockBudget.EFFECT_COST);
     budget.addCost((long) part.countPageLookups() * BlockBudget.PAGE_COST);
+    ownership.checkPart(part, /* isAdmission= */ true);
     if (rules.checksLinePairsAndNewNames()) {
       if (!attempt.isCompensation()) {
         checkNoCompensationEffect(part);
@@ -162,6 +167,9 @@ final class ResourceTable {
   ResolvedPart[] resolveTransientParts(Principal coordinator, List<byte[]> parts)
       throws RefusalException {
     ResolvedPart[] resolved = bindParts(coordinator, parts, true);
+    for (ResolvedPart part : resolved) {
+      ownership.checkPart(part, /* isAdmission= */ false);
+    }
     resolver.findFreeWindows();
     resolver.searchCalendars(false);
     return resolved;
@@ -230,11 +238,9 @@ final class ResourceTable {
     Resource resource = effect.resource;
     switch (effect.operation) {
       case EffectCursor.ACQUIRE_LEASE -> {
-        if (resource.calendar == null) {
-          resource.calendar = Calendar.createEmpty(resource.name, reader, cache, occupancy);
-        }
-        resource.calendar.suggestPage(effect.pageIndex);
-        resource.calendar.insertLease(
+        Calendar calendar = openCalendar(resource);
+        calendar.suggestPage(effect.pageIndex);
+        calendar.insertLease(
             effect.first,
             effect.second,
             effect.part,
@@ -257,8 +263,7 @@ final class ResourceTable {
         calendar.removeLease();
       }
       case EffectCursor.POST_LEDGER_LINE -> resource.balance += effect.first;
-      case EffectCursor.VOID_WINDOW ->
-          historyRows.putRow(createVoidedKey(resource, effect.leaseOrigin), VOIDED_ROW);
+      case EffectCursor.VOID_WINDOW -> voidOrigin(resource, effect.leaseOrigin);
       case EffectCursor.BLOCK_RESOURCE, EffectCursor.UNBLOCK_RESOURCE ->
           changeBlockedWindows(effect);
       default -> {
@@ -266,6 +271,55 @@ final class ResourceTable {
       }
     }
     markDirty(resource);
+    if (export != null) {
+      export.onEffectCommitted(effect);
+    }
+  }
+
+  /** Sets the receiver of all further changes. */
+  void setExport(@Nullable ZoneExport newExport) {
+    export = newExport;
+  }
+
+  /** The caller inserts a lease at once. */
+  Calendar openCalendar(Resource resource) {
+    if (resource.calendar == null) {
+      resource.calendar = Calendar.createEmpty(resource.name, reader, cache, occupancy);
+    }
+    return resource.calendar;
+  }
+
+  /** Requires {@link ResourceRedoLog#requireFlush}, since no commit explains the change. */
+  void replaceState(Resource resource, long balance, BlockedWindows windows) {
+    resource.balance = balance;
+    resource.blockedWindows = windows;
+    cache.resizeEntry(resource, resource.getByteCount());
+    markDirty(resource);
+  }
+
+  /** Continues after a positive {@code version} that another group has given. */
+  void adoptVersion(Resource resource, long version) {
+    if (resource.version == 0) {
+      listing.addName(resource.name);
+    }
+    resource.version = resource.history.skipVersions(version);
+    markDirty(resource);
+  }
+
+  void voidOrigin(Resource resource, long origin) {
+    historyRows.putRow(createVoidedKey(resource, origin), VOIDED_ROW);
+  }
+
+  List<Long> listVoidedOrigins(Resource resource, long fromOrigin, int limit) {
+    return historyRows
+        .readPage(
+            createVoidedKey(resource, fromOrigin).getBytes(),
+            createVoidedKey(resource, Long.MAX_VALUE).getBytes(),
+            limit)
+        .keySet()
+        .stream()
+        .map(key -> KeySpace.getSignedNumber(key.getBytes()))
+        .toList();
   }
 
   /** Returns whether a compensation has voided a window of {@code resource} with this origin. */
@@ -294,15 +348,28 @@ final class ResourceTable {
     if (resource.version == 0) {
       listing.addName(resource.name);
     }
-    return ++resource.version;
+    resource.version++;
+    if (export != null) {
+      export.onVersionAdded(resource);
+    }
+    return resource.version;
   }
 
+  /** Lists the next resources that the group serves. Only the last page is empty. */
   List<String> listNames(String afterName) {
-    return listing
-        .listNames(new byte[0], afterName.getBytes(StandardCharsets.UTF_8), Limits.MAX_PAGE_SIZE)
-        .stream()
-        .map(name -> new String(name, StandardCharsets.UTF_8))
-        .toList();
+    byte[] after = afterName.getBytes(StandardCharsets.UTF_8);
+    while (true) {
+      List<byte[]> page = listing.listNames(new byte[0], after, Limits.MAX_PAGE_SIZE);
+      List<String> names =
+          page.stream()
+              .map(name -> new String(name, StandardCharsets.UTF_8))
+              .filter(ownership::isServed)
+              .toList();
+      if (page.isEmpty() || !names.isEmpty()) {
+        return names;
+      }
+      after = page.getLast();
+    }
   }
 
   int getDirtyResourceCount() {

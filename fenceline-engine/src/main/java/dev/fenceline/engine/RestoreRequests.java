@@ -293,7 +293,7 @@ final class RestoreRequests {
   private @Nullable ByteString importOutcome(RestoreRequest request) throws RefusalException {
     DecisionKey decision = request.getImportOutcome().getDecision();
     DecisionOutcome imported = request.getImportOutcome().getOutcome();
-    state.authorizer.checkHomeGroup(state.authorizer.checkDecision(decision));
+    state.ownership.checkCertifier(decision, state.group);
     checkArgument(
         imported.getKind() != OutcomeKind.OUTCOME_KIND_UNSPECIFIED
             && imported.getKind() != OutcomeKind.UNRECOGNIZED,

@@ -110,6 +110,7 @@ final class RestoreState {
   /** Refuses a request whose result a lost block could contradict. */
   void checkRequest(Request.KindCase kind) throws RefusalException {
     if (kind != Request.KindCase.RESTORE
+        && kind != Request.KindCase.ZONE_MOVE
         && kind != Request.KindCase.FINALIZE
         && kind != Request.KindCase.CERTIFIED_RESULTS
         && kind != Request.KindCase.MEMBERSHIP_CHANGE

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.Acknowledged;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Refusal;
@@ -49,7 +50,17 @@ final class Results {
             ReasonCode.FENCE_EPOCH_STALE, fence.getEpoch(), fence.getGroup(), state.epoch));
   }
 
+  /** Returns the release of an attempt that is invalid, or that a zone move stops. */
   static Release createInvalidRelease(GroupState state, RefusalException cause) {
+    if (cause.getZoneMoveId() != 0) {
+      ReleaseReason reason =
+          cause.getCode() == ErrorCode.ZONE_MOVED
+              ? ReleaseReason.MOVED_ZONE
+              : ReleaseReason.MOVING_ZONE;
+      return createRelease(state.rules, reason, cause.getReason()).toBuilder()
+          .setZoneMoveId(cause.getZoneMoveId())
+          .build();
+    }
     Release release = createRelease(state.rules, ReleaseReason.INVALID_ATTEMPT, cause.getReason());
     return state.groupConfig != null && state.rules.hasMembershipLog()
         ? release.toBuilder().setGeneration(state.groupConfig.getGeneration()).build()

@@ -241,6 +241,10 @@ final class Settlements {
               winner.attempt(), winner.decisionId(), index, outcome.getCommitTimestamp(), part);
       commit.isHome = winner.attempt().homeGroup() == state.group;
       commit.admittedTimestamp = winner.proposedTimestamp();
+      if (state.ownership.hasMoves() && winner.attempt().isCompensation()) {
+        state.decisions.retainCompensation(
+            winner.decisionId(), winner.attempt().getRetentionDate());
+      }
       LeaseOrigins.assignOrigins(state, winner.attempt(), commit);
       state.commitOrder.addCommit(commit);
       state.restores.onReservationCommitted(winner, outcome.getCommitTimestamp());

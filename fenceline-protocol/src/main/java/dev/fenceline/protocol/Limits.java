@@ -47,5 +47,8 @@ public final class Limits {
   /** The listen backlog of a metrics port. Prometheus's own server has 3, and so drops a burst. */
   public static final int METRICS_BACKLOG = 512;
 
+  /** The longest freeze of a moving zone. */
+  public static final int MAX_ZONE_FREEZE_MS = 10_000;
+
   private Limits() {}
 }

@@ -43,6 +43,15 @@ public final class RefusalException extends Exception implements Reason.Source {
     return reason;
   }
 
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  /** Returns 0 unless a zone move is the cause. */
+  public int getZoneMoveId() {
+    return zoneMoveId;
+  }
+
   /** Returns the refusal with text, which a server sends as its own. */
   public Refusal getRefusal() {
     return toRefusal(/* hasReasonCodes= */ false);

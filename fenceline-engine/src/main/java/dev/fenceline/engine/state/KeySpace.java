@@ -65,7 +65,11 @@ public enum KeySpace {
   /** By resource name and index. The value is a key of {@link #BACKLOG_COMMIT}. */
   BACKLOG_ENTRY(35),
   /** By id. */
-  BACKLOG_RESOURCE(36);
+  BACKLOG_RESOURCE(36),
+  /** By move id. */
+  ZONE_MOVE(48),
+  /** By move id and index: an exported page. */
+  ZONE_PAGE(49);
 
   private static final VarHandle NUMBERS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);

@@ -24,7 +24,7 @@ public final class Batches {
    * Commit with votes writes the home's part, and Resolve can end its reservations instead.
    */
   public static boolean needsDiskSpace(Request request) {
-    return isNewWork(request) || request.hasCommit();
+    return isNewWork(request) || request.hasCommit() || request.getZoneMove().hasImportPage();
   }
 
   /** Returns whether {@code request} starts work, unlike one that ends an attempt or prunes. */

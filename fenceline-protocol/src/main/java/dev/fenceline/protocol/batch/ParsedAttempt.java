@@ -43,6 +43,7 @@ public final class ParsedAttempt {
   private final ByteString bytes;
   private final Attempt attempt;
   private final int homeGroup;
+  private final boolean namesHomeGroup;
   private final String homeTerminal;
   private final long date;
   private final long retentionDate;
@@ -67,6 +68,7 @@ public final class ParsedAttempt {
     this.attempt = attempt;
     this.homeGroup = homeGroup;
     this.homeFence = homeFence;
+    namesHomeGroup = attempt.hasHomeGroup();
     homeTerminal = Names.getTerminal(decision.getHome());
     date = decision.getDate();
     retentionDate = Math.max(date, attempt.getRetentionDate());
@@ -156,6 +158,11 @@ public final class ParsedAttempt {
 
   public int homeGroup() {
     return homeGroup;
+  }
+
+  /** Returns false if the home group is the zone's original group by default. */
+  public boolean namesHomeGroup() {
+    return namesHomeGroup;
   }
 
   public GroupFence getHomeFence() {

@@ -28,6 +28,11 @@ public record ZoneMove(int id, String selector, int source, int target, State st
     return selector.endsWith("/*");
   }
 
+  /** Returns the start of the name of every resource that the selector matches. */
+  public String getResourcePrefix() {
+    return selectsAllZones() ? getTerminal() + "/" : selector + "/";
+  }
+
   /** Returns whether the selector matches the name, in whichever group that zone is. */
   public boolean matchesName(String zoneOrResource) {
     if (selectsAllZones()) {

@@ -68,7 +68,11 @@ public final class RepairIds {
     ClusterConfig.Terminal terminal = Objects.requireNonNull(config.terminals().get(name));
     return Stream.concat(
             IntStream.range(0, terminal.groups().size()).mapToObj(index -> PREFIX + index),
-            terminal.zoneOverrides().keySet().stream().sorted())
+            Stream.concat(
+                terminal.zoneOverrides().keySet().stream().sorted(),
+                config.log().listZoneMoves().stream()
+                    .filter(move -> move.getTerminal().equals(name) && !move.selectsAllZones())
+                    .map(move -> move.selector().substring(name.length() + 1))))
         .map(zone -> name + "/" + zone);
   }
 }

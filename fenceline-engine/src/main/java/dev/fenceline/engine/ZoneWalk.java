@@ -1,0 +1,123 @@
+package dev.fenceline.engine;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.NamedDecisionRow;
+import dev.fenceline.protocol.wire.ZoneCursor;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** One bounded step of a pass over the resources and the decisions that a move transfers. */
+abstract class ZoneWalk {
+  private static final int NAMES_PER_READ = 64;
+  private static final int DECISION_ROWS_PER_READ = 256;
+
+  /** A step ends at this cost, which is about 2 ms of work. */
+  private static final int MAX_COST = 4096;
+
+  private static final int RESOURCE_COST = 16;
+  private static final int DECISION_COST = 4;
+
+  final GroupState state;
+  final ZoneMove move;
+  final ZoneCursor.Builder cursor;
+  private int cost;
+
+  ZoneWalk(GroupState state, ZoneMove move, ZoneCursor cursor) {
+    this.state = state;
+    this.move = move;
+    this.cursor = cursor.toBuilder();
+  }
+
+  /**
+   * Continues from {@code cursor.lease_time} or {@code voided_origin}, and clears both when done.
+   */
+  abstract void visitResource(Resource resource);
+
+  abstract void visitDecision(DecisionKey decision, NamedDecisionRow row);
+
+  /** Returns the stage that follows the resources. */
+  abstract ZoneCursor.Stage getDecisionStage();
+
+  boolean isSelected(String name) {
+    return state.ownership.getShardMap().isMovedBy(name, move);
+  }
+
+  boolean isFull() {
+    return cost >= MAX_COST;
+  }
+
+  /** A unit is about the work for one lease. */
+  final void addCost(int units) {
+    cost += units;
+  }
+
+  final ZoneCursor runStep() {
+    while (!isFull() && cursor.getStage() != ZoneCursor.Stage.COMPLETE) {
+      if (cursor.getStage() != ZoneCursor.Stage.RESOURCES) {
+        visitDecisions();
+      } else if (isInResource()) {
+        visitResource(state.resources.getResource(cursor.getKey().toStringUtf8()));
+      } else {
+        visitResources();
+      }
+    }
+    return cursor.build();
+  }
+
+  private boolean isInResource() {
+    return cursor.hasLeaseTime() || cursor.hasVoidedOrigin();
+  }
+
+  private void visitResources() {
+    List<byte[]> names =
+        state.resources.listing.listNames(
+            move.getResourcePrefix().getBytes(StandardCharsets.UTF_8),
+            cursor.getKey().toByteArray(),
+            NAMES_PER_READ);
+    if (names.isEmpty()) {
+      cursor.clearKey().setStage(getDecisionStage());
+    }
+    for (byte[] bytes : names) {
+      String name = new String(bytes, StandardCharsets.UTF_8);
+      cursor.setKey(ByteString.copyFrom(bytes));
+      addCost(RESOURCE_COST);
+      if (isSelected(name)) {
+        cursor.setLeaseTime(Long.MIN_VALUE);
+        visitResource(state.resources.getResource(name));
+      }
+      if (isFull() || isInResource()) {
+        return;
+      }
+    }
+  }
+
+  private void visitDecisions() {
+    boolean isDated = cursor.getStage() == ZoneCursor.Stage.DATED_DECISIONS;
+    byte[] fromKey = cursor.getKey().toByteArray();
+    List<DecisionTransfer.Entry> entries =
+        isDated
+            ? state.decisions.transfer.listDatedRows(fromKey, DECISION_ROWS_PER_READ)
+            : state.decisions.transfer.listNamedRows(move, fromKey, DECISION_ROWS_PER_READ);
+    if (entries.isEmpty()) {
+      cursor
+          .clearKey()
+          .setStage(isDated ? ZoneCursor.Stage.NAMED_DECISIONS : ZoneCursor.Stage.COMPLETE);
+    }
+    for (DecisionTransfer.Entry entry : entries) {
+      cursor.setKey(entry.getNextKey());
+      addCost(DECISION_COST);
+      DecisionKey decision = entry.decision();
+      if (decision != null
+          && move.matchesName(decision.getHome())
+          && isSelected(decision.getHome())) {
+        NamedDecisionRow row = entry.row();
+        visitDecision(decision, row == null ? state.decisions.transfer.readRow(decision) : row);
+      }
+      if (isFull()) {
+        return;
+      }
+    }
+  }
+}
