@@ -40,6 +40,10 @@ public enum ProtocolVersion {
     return rules;
   }
 
+  public boolean recordsSites() {
+    return isAtLeast(V4);
+  }
+
   public boolean hasSealedVotes() {
     return isAtLeast(V4);
   }

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.cluster;
 
 import dev.fenceline.cli.membership.FinalizeUpgradeCommand;
+import dev.fenceline.cli.membership.SetSitesCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the commands that create and run a cluster. */
@@ -17,6 +18,7 @@ import picocli.CommandLine.Command;
       PrepareRestartCommand.class,
       UpgradeStatusCommand.class,
       FinalizeUpgradeCommand.class,
-      ReplaceHostCommand.class
+      ReplaceHostCommand.class,
+      SetSitesCommand.class
     })
 public final class ClusterCommand {}

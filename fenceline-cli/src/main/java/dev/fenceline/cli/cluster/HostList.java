@@ -52,7 +52,6 @@ record HostList(
           HostList::ledgerHosts);
   private static final String SITE_PREFIX = "site=";
   private static final Pattern PADDED_SITE_PREFIX = Pattern.compile("site\\h*=[\\h\"]*");
-  private static final Pattern SITE_NAME = Pattern.compile("[a-z0-9._-]{1,63}");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private static final Set<String> HOST_COLUMN_TITLES =
@@ -227,10 +226,7 @@ record HostList(
   }
 
   private void addSite(String host, String site) {
-    if (!SITE_NAME.matcher(site).matches()) {
-      throw new IllegalArgumentException(
-          "site=" + Names.quote(site) + " is not 1 to 63 ASCII letters, digits, '.', '_' or '-'");
-    }
+    ClusterFileReader.checkSite(site);
     if (ROLES.containsKey(site)) {
       throw new IllegalArgumentException(
           "site= is followed by the role " + site + "; expected a name");

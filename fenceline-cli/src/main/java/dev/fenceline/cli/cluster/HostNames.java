@@ -9,12 +9,16 @@ public final class HostNames {
     HostList.normalizeHost(host);
   }
 
-  /** A host that has no normal form, as in an edited cluster file, equals only itself. */
   public static boolean isSameHost(String first, String second) {
+    return normalizeHost(first).equals(normalizeHost(second));
+  }
+
+  /** A host that has no normal form, as in an edited cluster file, equals only itself. */
+  static String normalizeHost(String host) {
     try {
-      return HostList.normalizeHost(first).equals(HostList.normalizeHost(second));
+      return HostList.normalizeHost(host);
     } catch (IllegalArgumentException _) {
-      return first.equals(second);
+      return host;
     }
   }
 }

@@ -100,12 +100,10 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     HostList hosts;
-    ClusterLayout layout;
     ClusterGenerator generator;
     try {
       hosts = hostFile == null ? null : HostList.readFile(hostFile);
-      layout = createLayout(hosts);
-      generator = new ClusterGenerator(layout, settingsOption.parseSettings());
+      generator = new ClusterGenerator(createLayout(hosts), settingsOption.parseSettings());
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     }
@@ -122,7 +120,7 @@ final class InitCommand implements Callable<Integer> {
         terminalCount,
         coordinatorCount);
     if (hosts != null) {
-      output.println(Sites.describeTolerance(layout, hosts));
+      output.println(Sites.describeTolerance(generator.getConfig()));
       output.printf(
           "Copy each directory in %s to its host, and run `fenceline cluster start` on it there.%n",
           ClusterDirectory.getBundleRoot(directory.getRoot()));
@@ -159,6 +157,7 @@ final class InitCommand implements Callable<Integer> {
     for (var grant : grantedTerminals.entrySet()) {
       layout = layout.withGrants(Principal.ofCoordinator(grant.getKey()), grant.getValue());
     }
-    return layout.withApplicationConsumers(size.consumerCount(), applicationConsumerCount);
+    layout = layout.withApplicationConsumers(size.consumerCount(), applicationConsumerCount);
+    return hosts == null ? layout : layout.withSites(hosts::getSite);
   }
 }

@@ -1,21 +1,29 @@
 package dev.fenceline.cli.cluster;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterFileReader;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The sites that a new cluster's leaders should be in, and those that it cannot lose. */
-final class Sites {
+/** The site rule, by which a group tolerates the loss of a site, and the sites of new leaders. */
+public final class Sites {
   /** The site of a host whose line names none. */
   static final String UNKNOWN = "";
 
@@ -61,19 +69,83 @@ final class Sites {
     return leaderSites;
   }
 
-  /** Says whether every group of {@code layout} keeps its quorum when any one site fails. */
-  static String describeTolerance(ClusterLayout layout, HostList hosts) {
+  /**
+   * Returns the site of {@code member} on {@code host}: that of the host's members, or else {@code
+   * requestedSite}, or else its current one.
+   */
+  public static String selectSite(
+      ClusterConfig config,
+      ClusterConfig.Member member,
+      String host,
+      @Nullable String requestedSite) {
+    String hostSite =
+        config.members().values().stream()
+            .filter(
+                other -> !other.site().equals(UNKNOWN) && HostNames.isSameHost(other.host(), host))
+            .map(ClusterConfig.Member::site)
+            .findFirst()
+            .orElse(null);
+    if (requestedSite == null) {
+      return Objects.requireNonNullElse(hostSite, member.site());
+    }
+    String site = parseSite(config, requestedSite);
+    if (hostSite != null && !hostSite.equals(site)) {
+      throw new ConfigException(
+          "host %s is in site %s; `fenceline cluster set-sites` changes that"
+              .formatted(host, hostSite));
+    }
+    return site;
+  }
+
+  static String parseSite(ClusterConfig config, String text) {
+    checkRecorded(config);
+    try {
+      return ClusterFileReader.checkSite(text.toLowerCase(Locale.ROOT));
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigException("--" + exception.getMessage());
+    }
+  }
+
+  static void checkRecorded(ClusterConfig config) {
+    if (!config.getProtocolVersion().recordsSites()) {
+      throw new ConfigException(
+          ErrorCode.UPGRADE_PENDING + ": " + ProtocolVersion.V4.describeRequirement("a site"));
+    }
+  }
+
+  /**
+   * Throws {@link ConfigException} if moving {@code principal} gives {@code site} over 2 members of
+   * a group, and more than its current site has. So a cluster with too few sites stays even.
+   */
+  public static void checkMove(ClusterConfig config, Principal principal, String site) {
+    if (principal.role() != Principal.Role.REPLICA || site.equals(UNKNOWN)) {
+      return;
+    }
+    String currentSite = config.getMember(principal).site();
+    List<String> sites = listSites(config, principal.group());
+    int memberCount = Collections.frequency(sites, site) + 1;
+    if (!site.equals(currentSite)
+        && memberCount > Math.max(MAX_MEMBER_COUNT, Collections.frequency(sites, currentSite))) {
+      throw new ConfigException(
+          "with %s, site %s would have %d members of group=%d, so its loss would stop that group; use a host in another site, or pass --ignore-site-rule"
+              .formatted(principal, site, memberCount, principal.group()));
+    }
+  }
+
+  private static List<String> listSites(ClusterConfig config, int group) {
+    return IntStream.range(0, Quorums.GROUP_SIZE)
+        .mapToObj(index -> config.getMember(Principal.ofReplica(group, index)).site())
+        .toList();
+  }
+
+  /** Says whether every group of {@code config} keeps its quorum when any one site fails. */
+  public static String describeTolerance(ClusterConfig config) {
     Set<String> requiredSites = new TreeSet<>();
-    for (int group = 0; group < layout.groupCount(); group++) {
-      Map<String, Integer> memberCounts = new HashMap<>();
-      for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-        var member =
-            Objects.requireNonNull(layout.members().get(Principal.ofReplica(group, index)));
-        String site = hosts.getSite(member.host());
-        if (memberCounts.merge(site, 1, Integer::sum) > MAX_MEMBER_COUNT) {
-          requiredSites.add(site);
-        }
-      }
+    for (int group = 0; group < config.groupCount(); group++) {
+      List<String> sites = listSites(config, group);
+      sites.stream()
+          .filter(site -> Collections.frequency(sites, site) > MAX_MEMBER_COUNT)
+          .forEach(requiredSites::add);
     }
     if (requiredSites.isEmpty()) {
       return "No site has more than 2 members of a group, so every group tolerates the loss of one site.";

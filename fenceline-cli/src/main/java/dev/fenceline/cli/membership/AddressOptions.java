@@ -1,6 +1,7 @@
 package dev.fenceline.cli.membership;
 
 import dev.fenceline.cli.cluster.HostNames;
+import dev.fenceline.cli.cluster.Sites;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
@@ -12,6 +13,18 @@ import picocli.CommandLine.Option;
 final class AddressOptions {
   @Option(names = "--host", paramLabel = "HOST", description = "The member's host.")
   @Nullable String host;
+
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description =
+          "The site of a host that has no member yet. Default: the member's current site.")
+  @Nullable String site;
+
+  @Option(
+      names = "--ignore-site-rule",
+      description = "Move a replica although its group then cannot lose that site.")
+  boolean ignoresSiteRule;
 
   @Option(
       names = "--port",
@@ -39,7 +52,7 @@ final class AddressOptions {
       }
     }
     if (principal.equals(Principal.OPERATOR)
-        && (host != null || port != null || metricsPort != null)) {
+        && (host != null || site != null || port != null || metricsPort != null)) {
       throw new ConfigException("the operator has no address");
     }
     if (principal.role() == Principal.Role.COORDINATOR && metricsPort != null) {
@@ -52,9 +65,16 @@ final class AddressOptions {
         throw new ConfigException("--host: " + exception.getMessage());
       }
     }
-    return member.withAddress(
-        Objects.requireNonNullElse(host, member.host()),
-        Objects.requireNonNullElse(port, member.port()),
-        Objects.requireNonNullElse(metricsPort, member.metricsPort()));
+    String newHost = Objects.requireNonNullElse(host, member.host());
+    String newSite = Sites.selectSite(config, member, newHost, site);
+    if (!ignoresSiteRule) {
+      Sites.checkMove(config, principal, newSite);
+    }
+    return member
+        .withSite(newSite)
+        .withAddress(
+            newHost,
+            Objects.requireNonNullElse(port, member.port()),
+            Objects.requireNonNullElse(metricsPort, member.metricsPort()));
   }
 }

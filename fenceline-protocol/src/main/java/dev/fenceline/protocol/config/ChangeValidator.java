@@ -42,6 +42,7 @@ final class ChangeValidator {
     switch (change.getKindCase()) {
       case MEMBER -> checkMemberChange(change.getMember());
       case TERMINAL -> checkTerminal(change.getTerminal());
+      case SITE -> {}
       case PIN -> checkGroup(change.getPin().getGroup());
       case RESTORE -> checkGroup(change.getRestore().getGroup());
       case RECOVERY -> {

@@ -54,6 +54,7 @@ public record ClusterConfig(
    * @param grantedTerminals the terminals on which a coordinator may act
    * @param consumedGroups the groups that a consumer streams, and whose pruning waits for it
    * @param retiredPublicKeys the operator's earlier keys, which verify only accepted restores
+   * @param site the set of hosts that can fail together with {@code host}, or empty if unknown
    */
   public record Member(
       ByteString publicKey,
@@ -62,7 +63,8 @@ public record ClusterConfig(
       int metricsPort,
       Set<String> grantedTerminals,
       List<Integer> consumedGroups,
-      List<ByteString> retiredPublicKeys) {
+      List<ByteString> retiredPublicKeys,
+      String site) {
     public Member(
         ByteString publicKey,
         String host,
@@ -70,12 +72,19 @@ public record ClusterConfig(
         int metricsPort,
         Set<String> grantedTerminals,
         List<Integer> consumedGroups) {
-      this(publicKey, host, port, metricsPort, grantedTerminals, consumedGroups, List.of());
+      this(publicKey, host, port, metricsPort, grantedTerminals, consumedGroups, List.of(), "");
     }
 
     public Member withPublicKey(ByteString newKey) {
       return new Member(
-          newKey, host, port, metricsPort, grantedTerminals, consumedGroups, retiredPublicKeys);
+          newKey,
+          host,
+          port,
+          metricsPort,
+          grantedTerminals,
+          consumedGroups,
+          retiredPublicKeys,
+          site);
     }
 
     public Member withAddress(String newHost, int newPort, int newMetricsPort) {
@@ -86,11 +95,25 @@ public record ClusterConfig(
           newMetricsPort,
           grantedTerminals,
           consumedGroups,
-          retiredPublicKeys);
+          retiredPublicKeys,
+          site);
+    }
+
+    public Member withSite(String newSite) {
+      return new Member(
+          publicKey,
+          host,
+          port,
+          metricsPort,
+          grantedTerminals,
+          consumedGroups,
+          retiredPublicKeys,
+          newSite);
     }
 
     public Member withAccess(Set<String> terminals, List<Integer> groups) {
-      return new Member(publicKey, host, port, metricsPort, terminals, groups, retiredPublicKeys);
+      return new Member(
+          publicKey, host, port, metricsPort, terminals, groups, retiredPublicKeys, site);
     }
   }
 

@@ -37,6 +37,8 @@ public final class ClusterFileReader {
   static final int MAX_PORT = 65_535;
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9_:][A-Za-z0-9_.:-]{0,252}");
 
+  private static final Pattern SITE = Pattern.compile("[a-z0-9._-]{1,63}");
+
   private final Map<Principal, Member> members = new LinkedHashMap<>();
   private final Map<String, Terminal> terminals = new LinkedHashMap<>();
   private final Map<ByteString, Principal> keyOwners = new HashMap<>();
@@ -65,6 +67,15 @@ public final class ClusterFileReader {
           "host " + Names.quote(host) + " is not a host name or an IP address");
     }
     return host;
+  }
+
+  /** Returns {@code site} if it has the form of a site's name. */
+  public static String checkSite(String site) {
+    if (!SITE.matcher(site).matches()) {
+      throw new IllegalArgumentException(
+          "site=" + Names.quote(site) + " is not 1 to 63 ASCII letters, digits, '.', '_' or '-'");
+    }
+    return site;
   }
 
   /** Throws {@link ConfigException} unless {@code config} has the form of a valid cluster file. */
@@ -112,7 +123,7 @@ public final class ClusterFileReader {
     addMember(
         operator,
         Principal.OPERATOR,
-        new Member(readPublicKey(operator), "", 0, 0, Set.of(), List.of(), retiredKeys));
+        new Member(readPublicKey(operator), "", 0, 0, Set.of(), List.of(), retiredKeys, ""));
     return new ClusterConfig(
         root.getField("cluster_id").getHex(CLUSTER_ID_BYTES),
         authority.getString(),
@@ -143,7 +154,7 @@ public final class ClusterFileReader {
 
   private void readReplicas(ConfigNode replicas) {
     for (ConfigNode node : replicas.getElements()) {
-      node.checkKeys("group", "index", "host", "port", "metrics_port", "public_key");
+      node.checkKeys("group", "index", "host", "site", "port", "metrics_port", "public_key");
       int group = node.getField("group").getInt(0, MAX_INDEX);
       int index = node.getField("index").getInt(0, Quorums.GROUP_SIZE - 1);
       addMember(
@@ -186,7 +197,7 @@ public final class ClusterFileReader {
   }
 
   private void readCoordinator(ConfigNode node) {
-    node.checkKeys("index", "host", "gateway_port", "public_key", "terminals");
+    node.checkKeys("index", "host", "site", "gateway_port", "public_key", "terminals");
     Set<String> grants = new LinkedHashSet<>();
     for (ConfigNode terminal : node.getField("terminals").getElements()) {
       if (!terminals.containsKey(terminal.getString())) {
@@ -208,7 +219,7 @@ public final class ClusterFileReader {
   }
 
   private void readConsumer(ConfigNode node) {
-    node.checkKeys("index", "host", "port", "metrics_port", "public_key", "groups");
+    node.checkKeys("index", "host", "site", "port", "metrics_port", "public_key", "groups");
     addMember(
         node,
         Principal.ofConsumer(node.getField("index").getInt(0, MAX_INDEX)),
@@ -232,6 +243,17 @@ public final class ClusterFileReader {
   private static String readHost(ConfigNode node) {
     ConfigNode host = node.getField("host");
     return host.parseWith(() -> checkHost(host.getString()));
+  }
+
+  private String readSite(ConfigNode node) {
+    ConfigNode site = node.findField("site").orElse(null);
+    if (site == null) {
+      return "";
+    }
+    if (!log.getProtocolVersion().recordsSites()) {
+      throw site.createError(ProtocolVersion.V4.describeRequirement("site"));
+    }
+    return site.parseWith(() -> checkSite(site.getString()));
   }
 
   private List<Integer> readGroups(ConfigNode node) {
@@ -261,7 +283,7 @@ public final class ClusterFileReader {
   }
 
   private void addMember(ConfigNode node, Principal principal, Member member) {
-    if (members.putIfAbsent(principal, member) != null) {
+    if (members.putIfAbsent(principal, member.withSite(readSite(node))) != null) {
       throw node.createError(principal + " is listed twice");
     }
     if (log.isRetired(member.publicKey())) {

@@ -78,6 +78,9 @@ public final class ClusterFileWriter {
     if (role != Role.OPERATOR) {
       node.put("index", principal.index()).put("host", member.host());
     }
+    if (!member.site().isEmpty()) {
+      node.put("site", member.site());
+    }
     if (member.port() != 0) {
       node.put(role == Role.COORDINATOR ? "gateway_port" : "port", member.port());
     }

@@ -134,6 +134,13 @@ public record ClusterLayout(
     return new ClusterLayout(groupCount, newMembers, terminals);
   }
 
+  /** Returns a layout in which each member has the site of its host. */
+  public ClusterLayout withSites(Function<String, String> getSite) {
+    Map<Principal, Member> newMembers = new LinkedHashMap<>(members);
+    newMembers.replaceAll((principal, member) -> member.withSite(getSite.apply(member.host())));
+    return new ClusterLayout(groupCount, newMembers, terminals);
+  }
+
   /** Adds consumers of every group that have no port, on the first coordinator's host. */
   public ClusterLayout withApplicationConsumers(int firstIndex, int count) {
     checkRange("application consumers", count, 0, MAX_APPLICATION_CONSUMERS);

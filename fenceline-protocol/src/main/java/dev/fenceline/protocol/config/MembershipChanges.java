@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MemberEntry;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.SiteAssignment;
 import dev.fenceline.protocol.wire.TerminalAddition;
 import dev.fenceline.protocol.wire.VersionChange;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class MembershipChanges {
           .getEntryBuilder()
           .setPublicKey(member.publicKey())
           .setHost(member.host())
+          .setSite(member.site())
           .setPort(member.port())
           .setMetricsPort(member.metricsPort())
           .addAllTerminals(new TreeSet<>(member.grantedTerminals()))
@@ -99,6 +101,8 @@ public final class MembershipChanges {
       MembershipChange change = MembershipLog.parseChange(signed);
       if (change.hasMember()) {
         applyMemberChange(change.getMember(), members);
+      } else if (change.hasSite()) {
+        assignSite(change.getSite(), members);
       } else if (change.hasTerminal()) {
         addTerminal(change.getTerminal(), members, terminals);
       }
@@ -121,6 +125,9 @@ public final class MembershipChanges {
       case PIN ->
           "pin sequence %d of group %d"
               .formatted(change.getPin().getSequence(), change.getPin().getGroup());
+      case SITE ->
+          "put %d members in site %s"
+              .formatted(change.getSite().getPrincipalsCount(), change.getSite().getSite());
       case TERMINAL -> "add terminal " + change.getTerminal().getName();
       case RESTORE ->
           "accept the restore of group %d in epoch %d"
@@ -178,7 +185,15 @@ public final class MembershipChanges {
             entry.getMetricsPort(),
             Collections.unmodifiableSet(new LinkedHashSet<>(entry.getTerminalsList())),
             List.copyOf(entry.getGroupsList()),
-            List.copyOf(retiredKeys)));
+            List.copyOf(retiredKeys),
+            entry.getSite()));
+  }
+
+  private static void assignSite(SiteAssignment assignment, Map<Principal, Member> members) {
+    for (int principal : assignment.getPrincipalsList()) {
+      members.computeIfPresent(
+          Principal.decode(principal), (unused, member) -> member.withSite(assignment.getSite()));
+    }
   }
 
   /** Returns whether a change in the log of {@code config} adds the terminal {@code name}. */
