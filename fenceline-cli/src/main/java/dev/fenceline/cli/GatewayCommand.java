@@ -2,10 +2,12 @@ package dev.fenceline.cli;
 
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.gateway.Gateway;
+import dev.fenceline.gateway.credentials.Credentials;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +38,34 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
+      defaultValue = "${env:FENCELINE_GATEWAY_LISTEN}",
       description =
-          "The address to listen on. Default: loopback. The gateway has no TLS, so put a TLS proxy in front of any other.")
+          "The address to listen on. Default: $FENCELINE_GATEWAY_LISTEN, or loopback. Any other needs TLS to keep the tokens secret.")
   @Nullable String listenHost;
+
+  @Option(
+      names = "--tokens",
+      paramLabel = "FILE",
+      defaultValue = "${env:FENCELINE_GATEWAY_TOKENS}",
+      description =
+          "The named tokens. Default: $FENCELINE_GATEWAY_TOKENS, or D/keys/coordinator-I.tokens.json once it exists.")
+  @Nullable Path tokensFile;
+
+  @Option(
+      names = "--tls-certificate",
+      paramLabel = "FILE",
+      defaultValue = "${env:FENCELINE_GATEWAY_TLS_CERTIFICATE}",
+      description =
+          "Serve HTTPS with this PEM certificate chain. Default: $FENCELINE_GATEWAY_TLS_CERTIFICATE.")
+  @Nullable Path certificateFile;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      defaultValue = "${env:FENCELINE_GATEWAY_TLS_KEY}",
+      description =
+          "The PEM private key. Default: $FENCELINE_GATEWAY_TLS_KEY, or the certificate's file.")
+  @Nullable Path keyFile;
 
   @Override
   public Integer call() throws IOException {
@@ -50,6 +77,9 @@ final class GatewayCommand implements Callable<Integer> {
           spec.commandLine(),
           coordinator + " has no gateway_port in the cluster file; pass --port");
     }
+    if (keyFile != null && certificateFile == null) {
+      throw new ParameterException(spec.commandLine(), "--tls-key needs --tls-certificate");
+    }
     ProcessFile.acquire(directory, coordinator);
     String host =
         Objects.requireNonNullElse(
@@ -58,14 +88,18 @@ final class GatewayCommand implements Callable<Integer> {
         new Gateway(
             directory,
             coordinator,
-            new InetSocketAddress(host, Objects.requireNonNullElse(port, configuredPort)));
+            new InetSocketAddress(host, Objects.requireNonNullElse(port, configuredPort)),
+            new Credentials.Options(tokensFile, certificateFile, keyFile));
     Runtime.getRuntime().addShutdownHook(new Thread(gateway::drainAndClose));
     ProcessFile.markListening(directory, coordinator);
     spec.commandLine()
         .getErr()
         .printf(
-            "Listening on http://%s:%d; the token is in %s%n",
-            host, gateway.getAddress().getPort(), directory.getGatewayTokenFile(coordinator));
+            "Listening on %s://%s:%d; the token is in %s%n",
+            certificateFile == null ? "http" : "https",
+            host,
+            gateway.getAddress().getPort(),
+            directory.getGatewayTokenFile(coordinator));
     throw gateway.awaitRetirement();
   }
 }

@@ -7,6 +7,7 @@ import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.gateway.api.DecisionRoutes;
 import dev.fenceline.gateway.api.ResourceRoutes;
 import dev.fenceline.gateway.api.SnapshotRoutes;
+import dev.fenceline.gateway.credentials.Credentials;
 import dev.fenceline.gateway.effects.EffectRoutes;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Problem;
@@ -35,8 +36,6 @@ import java.util.function.Supplier;
 
 /** The HTTP/JSON API of one coordinator. Its requests and the client share one thread. */
 public final class Gateway implements AutoCloseable {
-  private static final int MIN_TOKEN_LENGTH = 16;
-
   /** In a larger cluster terminals are connected only as /readyz needs them, or on first use. */
   private static final int MAX_PRECONNECTED_GROUPS = 16;
 
@@ -47,22 +46,25 @@ public final class Gateway implements AutoCloseable {
   private final LedgerClient ledger;
   private final EffectRoutes effectRoutes;
   private final StatusRoutes statusRoutes;
+  private final Credentials credentials;
   private final Router router;
   private final HttpServer server;
   private final CompletableFuture<ConfigException> retirement = new CompletableFuture<>();
 
   /** Starts to serve on {@code address}. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public Gateway(ClusterDirectory directory, Principal coordinator, InetSocketAddress address)
+  public Gateway(
+      ClusterDirectory directory,
+      Principal coordinator,
+      InetSocketAddress address,
+      Credentials.Options credentialOptions)
       throws IOException {
     ClusterConfig config = directory.getConfig();
     Set<String> terminals = config.getMember(coordinator).grantedTerminals();
     var registry = new PrometheusRegistry();
-    router =
-        new Router(
-            ClusterDirectory.parseKeyFile(
-                directory.getGatewayTokenFile(coordinator), Gateway::parseToken),
-            registry);
+    credentials =
+        new Credentials(directory.getGatewayTokenFile(coordinator), credentialOptions, registry);
+    router = new Router(credentials::getTokens, registry);
     var node = new NettyNode(directory, coordinator);
     node.addRetirementHandler(retirement::complete);
     node.fetchChanges();
@@ -97,12 +99,14 @@ public final class Gateway implements AutoCloseable {
               node.getEventLoop(),
               address,
               router,
-              () -> EffectRoutes.computeMaxCursorBytes(client.getConfig()));
+              () -> EffectRoutes.computeMaxCursorBytes(client.getConfig()),
+              credentials::getTlsContext);
     } catch (IOException exception) {
       effectRoutes.endStreams(Problem.createStopping());
       closeClients();
       throw exception;
     }
+    credentials.startPolling();
   }
 
   public InetSocketAddress getAddress() {
@@ -150,8 +154,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void closeClients() {
+    credentials.close();
     statusRoutes.close();
-
     ledger.close();
     client.close();
   }
@@ -167,16 +171,5 @@ public final class Gateway implements AutoCloseable {
         Objects.requireNonNull(Gateway.class.getResourceAsStream("openapi.json"))) {
       return input.readAllBytes();
     }
-  }
-
-  private static String parseToken(String text) {
-    String token = text.strip();
-    if (token.length() < MIN_TOKEN_LENGTH || !token.matches("[!-~]+")) {
-      throw new IllegalArgumentException(
-          "the token must have at least "
-              + MIN_TOKEN_LENGTH
-              + " visible ASCII characters and no others");
-    }
-    return token;
   }
 }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.ledger.NoExternalServiceException;
+import dev.fenceline.gateway.credentials.Credentials;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Principal;
@@ -73,7 +74,10 @@ class GatewayHttpTest {
 
   private static Gateway createGateway(ClusterDirectory directory) throws IOException {
     return new Gateway(
-        directory, COORDINATOR, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        directory,
+        COORDINATOR,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        Credentials.Options.DEFAULTS);
   }
 
   private static ClusterDirectory createCluster(Path root, ClusterLayout layout)

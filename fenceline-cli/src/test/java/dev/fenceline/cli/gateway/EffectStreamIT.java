@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.gateway.Gateway;
+import dev.fenceline.gateway.credentials.Credentials;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.effect.Effect;
@@ -62,7 +63,8 @@ final class EffectStreamIT {
         new Gateway(
             ClusterDirectory.open(root),
             coordinator,
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Credentials.Options.DEFAULTS);
     closeables.push(gateway);
     Path clusterFile = ClusterDirectory.getClusterFile(root);
     JsonNode config = Json.parseValue(Files.readAllBytes(clusterFile));

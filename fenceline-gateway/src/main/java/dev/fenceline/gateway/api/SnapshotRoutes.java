@@ -11,6 +11,7 @@ import dev.fenceline.gateway.http.Request;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.ResponseFormatter;
 import dev.fenceline.gateway.http.Router;
+import dev.fenceline.gateway.http.Tokens.Access;
 import dev.fenceline.protocol.json.JsonFields;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +37,10 @@ public final class SnapshotRoutes {
     router.addRoute(
         "GET", "/v1/resources", request -> listResources(parseQuery(request, "prefix")));
     router.addRoute(
-        "POST", "/v1/resources/read", request -> listResources(parseBody(request, "resources")));
+        "POST",
+        "/v1/resources/read",
+        Access.READ,
+        request -> listResources(parseBody(request, "resources")));
     router.addRoute(
         "GET",
         "/v1/free-windows",
@@ -44,6 +48,7 @@ public final class SnapshotRoutes {
     router.addRoute(
         "POST",
         "/v1/free-windows",
+        Access.READ,
         request -> findFreeWindows(parseBody(request, "resources", "min_seconds")));
     router.addRoute(
         "GET", "/v1/leases", request -> listLeases(parseQuery(request, "prefix", "holder")));

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import java.time.Instant;
 import java.util.Date;
 import java.util.concurrent.Future;
@@ -195,7 +196,7 @@ final class Exchange {
       writeResponse(response);
       return;
     }
-    ResponseFiles.writeFile(response.body())
+    ResponseFiles.writeFile(response.body(), channel.pipeline().get(SslHandler.class) != null)
         .whenCompleteAsync(
             (file, failure) -> {
               if (failure == null) {
@@ -215,7 +216,7 @@ final class Exchange {
     writeResponse(response, body, reservation);
   }
 
-  /** {@code body} is a buffer or a file region, and {@code share} counts it. */
+  /** {@code body} is a buffer or a file, and {@code share} counts it. */
   private void writeResponse(
       Response.Complete response, Object body, BufferBudget.Reservation share) {
     // Without 100 Continue, the next bytes may be either the body or another request.

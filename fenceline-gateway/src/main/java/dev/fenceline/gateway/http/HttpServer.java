@@ -10,6 +10,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -18,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 server on a given event loop, so that a request needs no thread hand-off. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -35,6 +39,7 @@ public final class HttpServer implements AutoCloseable {
   private final BufferBudget memoryBudget;
   private final BufferBudget fileBudget;
   private final IntSupplier maxCursorBytes;
+  private final Supplier<@Nullable SslContext> tlsContext;
   private final Duration idleTimeout;
   private final Channel listener;
 
@@ -45,15 +50,21 @@ public final class HttpServer implements AutoCloseable {
    * Binds {@code address}. Call it off the loop.
    *
    * @param maxCursorBytes is added to the limits of a new connection's request line and headers
+   * @param tlsContext returns the context for a new connection, or null for plain HTTP
    */
   public HttpServer(
-      EventLoop eventLoop, InetSocketAddress address, Router router, IntSupplier maxCursorBytes)
+      EventLoop eventLoop,
+      InetSocketAddress address,
+      Router router,
+      IntSupplier maxCursorBytes,
+      Supplier<@Nullable SslContext> tlsContext)
       throws IOException {
     this(
         eventLoop,
         address,
         router,
         maxCursorBytes,
+        tlsContext,
         System::nanoTime,
         IDLE_TIMEOUT,
         BufferBudget.MAX_FILE_BYTES);
@@ -64,6 +75,7 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       Router router,
       IntSupplier maxCursorBytes,
+      Supplier<@Nullable SslContext> tlsContext,
       LongSupplier monotonicNanos,
       Duration idleTimeout,
       int maxFileBytes)
@@ -71,6 +83,7 @@ public final class HttpServer implements AutoCloseable {
     this.memoryBudget = new BufferBudget(BufferBudget.MAX_BYTES, monotonicNanos);
     this.fileBudget = new BufferBudget(maxFileBytes, monotonicNanos);
     this.maxCursorBytes = maxCursorBytes;
+    this.tlsContext = tlsContext;
     this.idleTimeout = idleTimeout;
     ChannelFuture binding =
         new ServerBootstrap()
@@ -124,6 +137,10 @@ public final class HttpServer implements AutoCloseable {
     }
     connectionCount.incrementAndGet();
     channel.closeFuture().addListener(future -> connectionCount.decrementAndGet());
+    SslContext context = tlsContext.get();
+    if (context != null) {
+      channel.pipeline().addLast(context.newHandler(channel.alloc()), new ChunkedWriteHandler());
+    }
     var decoder = new SerialRequestDecoder(maxCursorBytes.getAsInt());
     channel
         .pipeline()

@@ -1,7 +1,7 @@
 package dev.fenceline.gateway.http;
 
 import io.netty.channel.DefaultFileRegion;
-import io.netty.channel.FileRegion;
+import io.netty.handler.stream.ChunkedNioFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -24,14 +24,23 @@ final class ResponseFiles {
   /** A write copies its heap bytes to a direct buffer, which the thread then keeps. */
   private static final int MAX_WRITE_BYTES = 256 << 10;
 
+  private static final int TLS_RECORD_BYTES = 16 << 10;
+
   private ResponseFiles() {}
 
-  /** Releasing the region deletes its file. */
-  static CompletableFuture<FileRegion> writeFile(ByteBuffer body) {
+  /**
+   * Returns a message for the channel, whose write deletes the file.
+   *
+   * @param isEncrypted whether the channel has TLS, which rules out sendfile
+   */
+  static CompletableFuture<Object> writeFile(ByteBuffer body, boolean isEncrypted) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return createRegion(body);
+            FileChannel file = createFile(body);
+            return isEncrypted
+                ? new ChunkedNioFile(file, 0, body.remaining(), TLS_RECORD_BYTES)
+                : new DefaultFileRegion(file, 0, body.remaining());
           } catch (IOException exception) {
             throw new UncheckedIOException(exception);
           }
@@ -39,7 +48,7 @@ final class ResponseFiles {
         EXECUTOR);
   }
 
-  private static FileRegion createRegion(ByteBuffer body) throws IOException {
+  private static FileChannel createFile(ByteBuffer body) throws IOException {
     FileChannel file =
         FileChannel.open(
             Files.createTempFile("fenceline-response-", null),
@@ -54,6 +63,6 @@ final class ResponseFiles {
       file.close();
       throw exception;
     }
-    return new DefaultFileRegion(file, 0, body.remaining());
+    return file;
   }
 }

@@ -1,14 +1,19 @@
 package dev.fenceline.gateway.http;
 
+import dev.fenceline.gateway.http.Tokens.Access;
+import dev.fenceline.gateway.http.Tokens.Token;
 import dev.fenceline.protocol.Names;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,23 +24,32 @@ public final class Router {
     CompletableFuture<? extends Response> handleRequest(Request request);
   }
 
+  /** {@code access} is null for a public route. */
   private record Route(
-      String method, String template, Pattern path, boolean isPublic, Handler handler) {}
+      String method, String template, Pattern path, @Nullable Access access, Handler handler) {}
 
   /** A request and its handler, which is a refusal unless the request is authorized and routed. */
   record Call(Request request, String routeLabel, Handler handler, boolean needsBody) {}
 
   private static final String SCHEME = "Bearer ";
 
-  private final byte[] token;
+  private final Supplier<Tokens> tokens;
+  private final Counter tokenRequests;
   private final Histogram durations;
   private final List<Route> routes = new ArrayList<>();
 
   private volatile boolean isDraining;
   private volatile @Nullable Problem stopCause;
 
-  public Router(String token, PrometheusRegistry registry) {
-    this.token = token.getBytes(StandardCharsets.UTF_8);
+  public Router(Supplier<Tokens> tokens, PrometheusRegistry registry) {
+    this.tokens = tokens;
+    tokenRequests =
+        Counter.builder()
+            .name("fenceline_gateway_token_requests")
+            .help("Authenticated requests, by the name of their token.")
+            .labelNames("token")
+            .withoutExemplars()
+            .register(registry);
     durations =
         Histogram.builder()
             .name("fenceline_gateway_request_duration_seconds")
@@ -46,14 +60,19 @@ public final class Router {
             .register(registry);
   }
 
-  /** Adds a route that needs the token. In {@code template}, {@code {name}} matches one segment. */
+  /** Adds a route that needs read access if it is a GET, and otherwise write access. */
   public void addRoute(String method, String template, Handler handler) {
-    routes.add(new Route(method, template, compileTemplate(template), false, handler));
+    addRoute(method, template, method.equals("GET") ? Access.READ : Access.WRITE, handler);
+  }
+
+  /** In {@code template}, {@code {name}} matches one segment. */
+  public void addRoute(String method, String template, Access access, Handler handler) {
+    routes.add(new Route(method, template, compileTemplate(template), access, handler));
   }
 
   /** Adds a GET route that needs no token. It must reveal nothing about the cluster. */
   public void addPublicRoute(String template, Handler handler) {
-    routes.add(new Route("GET", template, compileTemplate(template), true, handler));
+    routes.add(new Route("GET", template, compileTemplate(template), null, handler));
   }
 
   /** From now on, each response ends its connection. Requests still run. */
@@ -83,14 +102,16 @@ public final class Router {
       if (route.path().matcher(request.getRawPath()).matches()) {
         if (route.method().equals(method)) {
           var call = new Call(request, route.template(), route.handler(), !method.equals("GET"));
-          return route.isPublic() ? call : authenticateCall(call);
+          Access access = route.access();
+          return access == null ? call : authorizeCall(call, access);
         }
         allowedMethods.add(route.method().equals("GET") ? "GET, HEAD" : route.method());
       }
     }
     // The label is fixed, so that a caller cannot create series.
-    return authenticateCall(
-        new Call(request, "unmatched", _ -> refuseRoute(request, allowedMethods), false));
+    return authorizeCall(
+        new Call(request, "unmatched", _ -> refuseRoute(request, allowedMethods), false),
+        Access.METRICS);
   }
 
   /** Returns a future that does not fail. */
@@ -114,7 +135,9 @@ public final class Router {
           durations
               .labelValues(routeLabel, Integer.toString(status))
               .observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
-          return response;
+          return response instanceof Response.Events events
+              ? closeOnRevocation(events, call.request())
+              : response;
         });
   }
 
@@ -139,16 +162,64 @@ public final class Router {
             .withHeader("Allow", allowed));
   }
 
-  private Call authenticateCall(Call call) {
-    String header = call.request().getHeader("Authorization");
-    boolean isAuthenticated =
-        header != null
-            && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-            && MessageDigest.isEqual(
-                header.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8), token);
-    return isAuthenticated
+  private Call authorizeCall(Call call, Access requiredAccess) {
+    Token token = findToken(call.request());
+    if (token == null) {
+      return new Call(call.request(), call.routeLabel(), _ -> refuseToken(), false);
+    }
+    tokenRequests.labelValues(token.name()).inc();
+    return token.access().compareTo(requiredAccess) >= 0
         ? call
-        : new Call(call.request(), call.routeLabel(), _ -> refuseToken(), false);
+        : new Call(
+            call.request(), call.routeLabel(), _ -> refuseAccess(token, requiredAccess), false);
+  }
+
+  private @Nullable Token findToken(Request request) {
+    String header = request.getHeader("Authorization");
+    return header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        ? tokens.get().findToken(header.substring(SCHEME.length()).strip())
+        : null;
+  }
+
+  /** Closes the stream within 1 s once the token of {@code request} loses its read access. */
+  private Response.Events closeOnRevocation(Response.Events events, Request request) {
+    if (isPublic(request)) {
+      return events;
+    }
+    return new Response.Events(
+        events.eventLoop(),
+        stream -> {
+          Runnable checkToken =
+              () -> {
+                Token token = findToken(request);
+                if (token == null || token.access() == Access.METRICS) {
+                  stream.abortConnection();
+                }
+              };
+          Future<?> check =
+              events.eventLoop().scheduleWithFixedDelay(checkToken, 1, 1, TimeUnit.SECONDS);
+          stream.addCloseListener(() -> check.cancel(false));
+          events.producer().accept(stream);
+        });
+  }
+
+  private boolean isPublic(Request request) {
+    return routes.stream()
+        .anyMatch(
+            route ->
+                route.access() == null && route.path().matcher(request.getRawPath()).matches());
+  }
+
+  private static CompletableFuture<Response> refuseAccess(Token token, Access requiredAccess) {
+    return CompletableFuture.failedFuture(
+        new Problem(
+            403,
+            "PERMISSION_DENIED",
+            "the token %s has access=%s, and this route needs access=%s"
+                .formatted(
+                    token,
+                    token.access().name().toLowerCase(Locale.ROOT),
+                    requiredAccess.name().toLowerCase(Locale.ROOT))));
   }
 
   private static CompletableFuture<Response> refuseToken() {
@@ -156,7 +227,7 @@ public final class Router {
         new Problem(
             401,
             "UNAUTHENTICATED",
-            "send the header `Authorization: Bearer TOKEN` with the gateway's token"));
+            "send the header `Authorization: Bearer TOKEN` with one of the gateway's tokens"));
   }
 
   private static Pattern compileTemplate(String template) {

@@ -4,8 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundInvoker;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A decoder that pauses between requests. Pipelined requests then wait in the socket buffer, except
@@ -32,8 +35,12 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
         .execute(
             () -> {
               isPaused = false;
+              // The TLS handler would drop an empty buffer.
+              ChannelInboundInvoker source =
+                  Objects.requireNonNullElse(
+                      channel.pipeline().context(SslHandler.class), channel.pipeline());
               // The idle timeout does not run until a read is complete.
-              channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+              source.fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
               channel.config().setAutoRead(!isPaused || actualReadableBytes() == 0);
             });
   }

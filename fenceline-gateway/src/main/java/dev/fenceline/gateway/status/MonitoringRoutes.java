@@ -3,6 +3,7 @@ package dev.fenceline.gateway.status;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
+import dev.fenceline.gateway.http.Tokens.Access;
 import dev.fenceline.protocol.Quorums;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -42,7 +43,10 @@ public final class MonitoringRoutes {
                 ? CompletableFuture.completedFuture(createText(503, "the gateway is stopping"))
                 : operations.countActiveReplicas().thenApply(this::formatReadiness));
     router.addRoute(
-        "GET", "/metrics", _ -> operations.countActiveReplicas().thenApply(this::formatMetrics));
+        "GET",
+        "/metrics",
+        Access.METRICS,
+        _ -> operations.countActiveReplicas().thenApply(this::formatMetrics));
   }
 
   /** One group suffices, since its outage would otherwise take every gateway out of service. */

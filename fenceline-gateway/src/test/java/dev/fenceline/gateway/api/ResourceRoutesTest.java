@@ -11,6 +11,7 @@ import dev.fenceline.client.HistoryPage;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
+import dev.fenceline.gateway.http.Tokens;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
@@ -46,13 +47,13 @@ class ResourceRoutesTest {
   @BeforeEach
   void startServer(@TempDir Path root) throws IOException {
     var generator = new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 7000), Map.of());
-    var router = new Router("token", new PrometheusRegistry());
+    var router = new Router(() -> Tokens.ofDefault("token"), new PrometheusRegistry());
     new ResourceRoutes(createClient(generator.writeTo(root).getConfig())).addRoutes(router);
     router.addPublicRoute(
         "/livez",
         _ -> CompletableFuture.completedFuture(Response.ofBytes(200, "text/plain", new byte[0])));
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new HttpServer(eventLoops.next(), address, router, () -> 0);
+    server = new HttpServer(eventLoops.next(), address, router, () -> 0, () -> null);
   }
 
   @AfterEach

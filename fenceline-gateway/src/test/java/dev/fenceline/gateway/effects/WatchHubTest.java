@@ -17,6 +17,7 @@ import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Router;
+import dev.fenceline.gateway.http.Tokens;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.Json;
 import io.netty.bootstrap.Bootstrap;
@@ -171,7 +172,7 @@ class WatchHubTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    var router = new Router("token", new PrometheusRegistry());
+    var router = new Router(() -> Tokens.ofDefault("token"), new PrometheusRegistry());
     router.addPublicRoute(
         "/events",
         request ->
@@ -183,7 +184,8 @@ class WatchHubTest {
             serverLoop,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             router,
-            () -> 0);
+            () -> 0,
+            () -> null);
   }
 
   @AfterEach

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.fenceline.gateway.credentials.TestCertificates;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,6 +17,10 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,9 +38,12 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.SocketFactory;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
@@ -54,6 +62,8 @@ class HttpServerTest {
   private final AtomicLong nanos = new AtomicLong();
   private final CompletableFuture<Response> pendingResponse = new CompletableFuture<>();
   private HttpServer server;
+  private volatile @Nullable SslContext tlsContext;
+  private SocketFactory socketFactory = SocketFactory.getDefault();
 
   @BeforeEach
   void startServer() throws IOException {
@@ -62,7 +72,7 @@ class HttpServerTest {
   }
 
   private void startServer(Duration idleTimeout, int maxFileBytes) throws IOException {
-    var router = new Router("token", new PrometheusRegistry());
+    var router = new Router(() -> Tokens.ofDefault("token"), new PrometheusRegistry());
     router.addPublicRoute("/livez", _ -> createResponse("alive".getBytes(US_ASCII)));
     router.addPublicRoute("/large", _ -> createResponse(new byte[BufferBudget.MAX_BYTES * 2 / 5]));
     router.addPublicRoute("/pending", _ -> pendingResponse);
@@ -78,6 +88,7 @@ class HttpServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             router,
             () -> 0,
+            () -> tlsContext,
             nanos::get,
             idleTimeout,
             maxFileBytes);
@@ -264,6 +275,20 @@ class HttpServerTest {
   }
 
   @Test
+  void sendsResponsesFromFilesAndPipelinedOnesOverTls(@TempDir Path directory) throws Exception {
+    tlsContext = TestCertificates.createContext(directory);
+    var clientContext =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(directory.resolve("tls.crt").toFile())
+                .build();
+    socketFactory = clientContext.context().getSocketFactory();
+
+    sendsWholeResponsesFromFilesAndKeepsMemoryForUploads();
+  }
+
+  @Test
   void boundsResponseFilesAndCancelsAStalledOne() throws IOException {
     server.close();
     startServer(HttpServer.IDLE_TIMEOUT, /* maxFileBytes= */ BufferBudget.MAX_BYTES / 2);
@@ -402,7 +427,8 @@ class HttpServerTest {
   }
 
   private Socket sendText(String text) throws IOException {
-    var socket = new Socket(InetAddress.getLoopbackAddress(), server.getAddress().getPort());
+    Socket socket =
+        socketFactory.createSocket(InetAddress.getLoopbackAddress(), server.getAddress().getPort());
     sockets.add(socket);
     socket.setSoTimeout(20_000);
     socket.getOutputStream().write(text.getBytes(US_ASCII));

@@ -1,0 +1,248 @@
+"""Two gateways with TLS and named tokens, behind the shipped nginx configuration."""
+
+import contextlib
+import json
+import secrets
+import ssl
+import subprocess
+import tempfile
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from signal import SIGKILL, SIGTERM, Signals
+
+import requests
+from fenceline import Client, FencelineError, Gateway, PostLedgerLine
+from running_cluster import (
+    ENVIRONMENT,
+    LAUNCHER,
+    ROOT,
+    create_decision,
+    create_name,
+    find_free_port,
+    get_cluster,
+    wait_until,
+)
+from test_faults import read_versions
+
+FIRST_COORDINATOR = 2
+PLANNER_COUNT = 4
+NGINX_CONFIG = """
+daemon off;
+master_process off;
+pid nginx.pid;
+events {}
+http {
+  access_log off;
+  client_body_temp_path body;
+  proxy_temp_path proxy;
+  fastcgi_temp_path fastcgi;
+  uwsgi_temp_path uwsgi;
+  scgi_temp_path scgi;
+  include fenceline.conf;
+}
+"""
+
+
+class GatewayPair:
+    def __init__(self, cleanup: contextlib.ExitStack) -> None:
+        self._cleanup = cleanup
+        self.directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        self.ca_file = str(self.directory / "gateway-ca.crt")
+        self.tokens_file = self.directory / "tokens.json"
+        self.tokens = {access: secrets.token_hex() for access in ("write", "read", "metrics")}
+        self.ports = [find_free_port(), find_free_port()]
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._run_openssl("-subj /CN=ca -keyout ca.key -out gateway-ca.crt")
+        self.issue_certificate("proxy")
+        self.issue_certificate("gateway")
+        self.write_tokens(self.tokens)
+        for index in range(2):
+            self.start_gateway(index)
+        self.url = self._start_proxy()
+
+    def issue_certificate(self, name: str) -> None:
+        self._run_openssl(
+            f"-subj /CN={name} -keyout {name}.key -out {name}.crt -CA gateway-ca.crt -CAkey ca.key"
+            " -addext subjectAltName=DNS:fenceline-gateway,IP:127.0.0.1"
+            " -addext basicConstraints=CA:false"
+        )
+
+    def write_tokens(self, tokens_by_access: dict[str, str]) -> None:
+        entries = {key: {"access": key, "token": each} for key, each in tokens_by_access.items()}
+        self.tokens_file.write_text(json.dumps(entries))
+
+    def get_gateway_url(self, index: int) -> str:
+        return f"https://127.0.0.1:{self.ports[index]}"
+
+    def start_gateway(self, index: int) -> None:
+        self.processes[index] = self._start_process(
+            [
+                str(LAUNCHER),
+                "gateway",
+                f"--directory={get_cluster().directory}",
+                f"--coordinator={FIRST_COORDINATOR + index}",
+                f"--port={self.ports[index]}",
+                f"--tokens={self.tokens_file}",
+                f"--tls-certificate={self.directory / 'gateway.crt'}",
+                f"--tls-key={self.directory / 'gateway.key'}",
+            ]
+        )
+        wait_until(lambda: self._is_ready(self.get_gateway_url(index)))
+
+    def send_get(self, url: str, token: str, is_stream: bool = False) -> requests.Response:
+        headers = {"Authorization": f"Bearer {token}"}
+        return requests.get(url, headers=headers, verify=self.ca_file, timeout=60, stream=is_stream)
+
+    def read_metrics(self, index: int) -> str:
+        return self.send_get(self.get_gateway_url(index) + "/metrics", self.tokens["metrics"]).text
+
+    def create_client(self, access: str = "write") -> Client:
+        gateway = Gateway(self.url, self.tokens[access])
+        return Client(gateway, ca_file=self.ca_file, timeout_seconds=120)
+
+    def _start_proxy(self) -> str:
+        port = find_free_port()
+        (self.directory / "fenceline.conf").write_text(
+            (ROOT / "deploy/nginx/fenceline.conf")
+            .read_text()
+            .replace("10.0.0.11:7030", f"127.0.0.1:{self.ports[0]}")
+            .replace("10.0.0.12:7030", f"127.0.0.1:{self.ports[1]}")
+            .replace("listen 443", f"listen 127.0.0.1:{port}")
+            .replace("/etc/nginx/fenceline", str(self.directory))
+        )
+        (self.directory / "nginx.conf").write_text(NGINX_CONFIG)
+        self._start_process(
+            ["nginx", "-p", str(self.directory), "-c", "nginx.conf", "-e", "error.log"]
+        )
+        url = f"https://127.0.0.1:{port}"
+        wait_until(lambda: self._is_ready(url))
+        return url
+
+    def _run_openssl(self, options: str) -> None:
+        command = f"openssl req -x509 -newkey rsa:2048 -nodes {options}"
+        subprocess.run(command.split(), cwd=self.directory, check=True, capture_output=True)
+
+    def _start_process(self, command: list[str]) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen(command, env=ENVIRONMENT)
+        self._cleanup.callback(process.wait)
+        self._cleanup.callback(process.kill)
+        return process
+
+    def _is_ready(self, url: str) -> bool:
+        try:
+            return self.send_get(f"{url}/readyz", "none").ok
+        except requests.RequestException:
+            return False
+
+
+class GatewayPairTest(unittest.TestCase):
+    pair: GatewayPair
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.pair = GatewayPair(cls.enterClassContext(contextlib.ExitStack()))
+
+    def setUp(self) -> None:
+        self.client = self.enterContext(self.pair.create_client())
+        self.account = f"T01/quay-1/{create_name()}"
+        self.branch = [PostLedgerLine(self.account, 1)]
+
+    def test_commits_and_watches_while_a_gateway_is_killed(self) -> None:
+        self.check_failover(SIGKILL)
+
+    def test_commits_and_watches_while_a_gateway_drains(self) -> None:
+        self.check_failover(SIGTERM)
+
+    def check_failover(self, signal: Signals) -> None:
+        is_done = threading.Event()
+        outcomes: list[bool] = []
+
+        def run_planner() -> None:
+            while not is_done.is_set():
+                launch = self.client.launch(create_decision(), [self.branch])
+                outcomes.append(launch.commit().is_committed)
+
+        def wait_for_commits() -> None:
+            expected_count = len(outcomes) + 40
+            wait_until(lambda: len(outcomes) >= expected_count)
+
+        self.wait_until_first_gateway_serves()
+        watch = self.enterContext(self.client.watch_effects(self.account))
+        events = iter(watch)
+        next(events)
+        self.assertIn("fenceline_gateway_effect_streams 1", self.pair.read_metrics(0))
+        with ThreadPoolExecutor(PLANNER_COUNT) as executor:
+            planners = [executor.submit(run_planner) for _ in range(PLANNER_COUNT)]
+            try:
+                wait_for_commits()
+                first_launch = self.client.launch(create_decision(), [self.branch])
+                self.pair.processes[0].send_signal(signal)
+                self.pair.processes[0].wait()
+                outcomes.append(first_launch.commit().is_committed)
+                wait_for_commits()
+                versions = read_versions(events, len(outcomes))
+                second_launch = self.client.launch(create_decision(), [self.branch])
+                self.pair.start_gateway(0)
+                self.wait_until_first_gateway_serves()
+                outcomes.append(second_launch.commit().is_committed)
+                wait_for_commits()
+            finally:
+                is_done.set()
+        for planner in planners:
+            planner.result()
+
+        self.assertTrue(all(outcomes))
+        self.assertEqual(self.client.read_resource(self.account).balance, len(outcomes))
+        versions += read_versions(events, len(outcomes) - len(versions))
+        self.assertEqual(versions, list(range(1, len(outcomes) + 1)))
+
+    def wait_until_first_gateway_serves(self) -> None:
+        """The first gateway's metrics show whether a request through the proxy has reached it."""
+
+        def is_serving() -> bool:
+            before = self.pair.read_metrics(0)
+            self.pair.send_get(self.pair.url + "/openapi.json", "none")
+            lines = set(self.pair.read_metrics(0).splitlines()) - set(before.splitlines())
+            return any("openapi" in line for line in lines)
+
+        wait_until(is_serving)
+
+    def test_limits_each_token_to_its_access(self) -> None:
+        self.client.commit(create_decision(), [self.branch])
+        reader = self.enterContext(self.pair.create_client("read"))
+        scraper = self.enterContext(self.pair.create_client("metrics"))
+
+        self.assertEqual(reader.read_resource(self.account).balance, 1)
+        self.assertEqual(len(reader.read_resources([self.account]).items), 1)
+        self.assertIn('token_requests_total{token="metrics"}', self.pair.read_metrics(0))
+        for client in (reader, scraper):
+            with self.assertRaisesRegex(FencelineError, "needs access=write"):
+                client.commit(create_decision(), [self.branch])
+        with self.assertRaisesRegex(FencelineError, "needs access=read"):
+            scraper.read_resource(self.account)
+
+    def test_reloads_the_tokens_and_ends_the_watch_of_a_removed_one(self) -> None:
+        url = self.pair.get_gateway_url(1)
+        old_token, new_token = self.pair.tokens["read"], secrets.token_hex()
+        stream = self.pair.send_get(url + "/v1/effects?terminal=T01", old_token, is_stream=True)
+        self.assertEqual(stream.status_code, 200)
+
+        self.pair.tokens_file.write_text(self.pair.tokens_file.read_text()[:-1])
+        wait_until(lambda: 'reload_failed{file="tokens"} 1' in self.pair.read_metrics(1))
+        self.assertTrue(self.pair.send_get(url + "/v1/status", old_token).ok)
+        self.pair.tokens["read"] = new_token
+        self.pair.write_tokens(self.pair.tokens)
+        wait_until(lambda: self.pair.send_get(url + "/v1/status", new_token).ok)
+
+        self.assertEqual(self.pair.send_get(url + "/v1/status", old_token).status_code, 401)
+        wait_until(lambda: "fenceline_gateway_effect_streams 0" in self.pair.read_metrics(1))
+        stream.close()
+
+    def test_serves_a_renewed_certificate(self) -> None:
+        self.pair.issue_certificate("gateway")
+        expected = (self.pair.directory / "gateway.crt").read_text()
+        address = ("127.0.0.1", self.pair.ports[0])
+        wait_until(lambda: ssl.get_server_certificate(address) == expected)
+        self.assertTrue(self.client.commit(create_decision(), [self.branch]).is_committed)
