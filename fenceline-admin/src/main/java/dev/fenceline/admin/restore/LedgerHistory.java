@@ -122,8 +122,10 @@ final class LedgerHistory {
     }
     if (status.getRecoveriesCount() > 0 && mayLackBlocks(status, head)) {
       throw new IOException(
-          "its recovery is unfinished, so it may have delivered blocks after sequence="
-              + status.getSequence());
+          ("its recovery is unfinished, so it may have delivered blocks after sequence=%d."
+                  + " Start the shard on the data on which it last ran, if that survives. If it has that data, stop it, run `fenceline external recover --directory D --index I --group %d --commands execute`, and start it."
+                  + " If that data is lost or damaged, or the unfinished recovery skips commands or has lost entries, only --ignore-unreachable resumes the group")
+              .formatted(status.getSequence(), head.getGroup()));
     }
     String streamError = status.getStreamError();
     if (!streamError.isEmpty()
