@@ -315,6 +315,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public long getHeldSequence() {
+    return state.retention.getHeldSequence();
+  }
+
+  @Override
   public long getPruningPausedAtSequence() {
     return state.retention.getPausedAtSequence();
   }

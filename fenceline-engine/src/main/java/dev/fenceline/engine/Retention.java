@@ -309,7 +309,7 @@ final class Retention {
     shardHold = null;
   }
 
-  private long getHeldSequence() {
+  long getHeldSequence() {
     return shardHold != null && getRetentionTimeMs() < shardHold.getEndMs()
         ? shardHold.getAcknowledgedSequence()
         : Long.MAX_VALUE;

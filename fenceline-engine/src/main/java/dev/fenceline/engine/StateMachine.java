@@ -232,4 +232,7 @@ public interface StateMachine {
 
   /** Returns the block at which a forward clock jump paused pruning, or 0. */
   long getPruningPausedAtSequence();
+
+  /** Returns the position that pruning keeps for a removed shard, or {@link Long#MAX_VALUE}. */
+  long getHeldSequence();
 }

@@ -107,6 +107,11 @@ final class HealthIT {
     assertFailure(checkHealth(1), "consumer-0 has acknowledged sequence=");
     assertThat(gateway.getJson("/v1/status").at("/groups/0/health").asText())
         .isEqualTo("DELIVERY_STALLED");
+
+    runCommand("member", "revoke", SHARD, "--directory", root).getOutput();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertFailure(checkHealth(1), "group=0 has no ledger shard"));
   }
 
   @Test

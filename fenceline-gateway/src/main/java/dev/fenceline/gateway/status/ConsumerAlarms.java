@@ -63,7 +63,21 @@ final class ConsumerAlarms {
                 .formatted(consumer, ACKNOWLEDGEMENT_TIMEOUT.toSeconds(), stalledGroups));
       }
     }
+    reports.forEach(report -> checkRemovedShard(report, alarms));
     return alarms;
+  }
+
+  /** An application's consumer runs no command, so its position says nothing about a shard's. */
+  private void checkRemovedShard(GroupReport report, List<String> alarms) {
+    long heldSequence =
+        report.computeMedian(
+            status -> status.hasHeldSequence() ? status.getHeldSequence() : Long.MAX_VALUE);
+    if (heldSequence < report.computeMedian(ReplicaStatus::getLastAppliedSequence)) {
+      lateGroups.add(report.group());
+      alarms.add(
+          "group=%d has no ledger shard, and its commits after sequence=%d are undelivered; give it one with `fenceline member edit --groups`"
+              .formatted(report.group(), heldSequence));
+    }
   }
 
   /** Returns the groups in which the last poll found overdue acknowledgements. */

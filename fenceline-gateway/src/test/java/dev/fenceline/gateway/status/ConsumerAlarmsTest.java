@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ConsumerAlarmsTest {
   private ConsumerAlarms alarms;
+  private OptionalLong heldSequence = OptionalLong.empty();
   private int activeCount = Quorums.GROUP_SIZE;
   private Optional<LedgerStatus> ledger = Optional.of(LedgerStatus.getDefaultInstance());
 
@@ -77,9 +79,19 @@ class ConsumerAlarmsTest {
     assertThat(pollGroup(42, 6, 5)).isEmpty();
   }
 
+  @Test
+  void raisesAnAlarmForCommitsThatARemovedShardHasNotDelivered() {
+    heldSequence = OptionalLong.of(5);
+    assertThat(pollGroup(0, 5, 5)).isEmpty();
+    assertThat(pollGroup(2, 6, 6)).singleElement().asString().contains("after sequence=5");
+    assertThat(alarms.getLateGroups()).containsExactly(0);
+    heldSequence = OptionalLong.empty();
+    assertThat(pollGroup(4, 6, 6)).isEmpty();
+  }
+
   /** Each block of the group holds one commit. */
   private List<String> pollGroup(int timeSeconds, long sequence, long acknowledgedSequence) {
-    ReplicaStatus status =
+    ReplicaStatus.Builder builder =
         ReplicaStatus.newBuilder()
             .setState(ReplicaState.ACTIVE)
             .setCommittedSequence(sequence)
@@ -89,8 +101,9 @@ class ConsumerAlarmsTest {
             .addConsumers(
                 ConsumerPosition.newBuilder()
                     .setConsumer(1)
-                    .setAcknowledgedSequence(acknowledgedSequence))
-            .build();
+                    .setAcknowledgedSequence(acknowledgedSequence));
+    heldSequence.ifPresent(builder::setHeldSequence);
+    ReplicaStatus status = builder.build();
     List<GroupReport> reports =
         List.of(
             new GroupReport(

@@ -267,6 +267,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public long getHeldSequence() {
+    return getDelegate().getHeldSequence();
+  }
+
+  @Override
   public long getPruningPausedAtSequence() {
     return getDelegate().getPruningPausedAtSequence();
   }

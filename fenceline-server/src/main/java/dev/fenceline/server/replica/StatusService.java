@@ -111,6 +111,9 @@ final class StatusService {
             .setPin(configService.getCommittedPin())
             .setRefusalCount(
                 submitService.getRefusalCount() + speculationService.getRefusalCount());
+    if (engine.getHeldSequence() != Long.MAX_VALUE) {
+      status.setHeldSequence(engine.getHeldSequence());
+    }
     submitService.addLatencies(status);
     Restore pendingRestore = restoreStatus.findPendingRestore();
     if (pendingRestore != null) {
