@@ -34,7 +34,10 @@ final class LeaseOrigins {
     if (!attempt.isCompensation() || !state.rules.tracksLeaseOrigins()) {
       return null;
     }
-    PartRepairs.checkReversible(state, attempt.attempt().getDecision());
+    // A part that only expects versions reverses nothing, and just records the compensation.
+    if (part.effects.stream().anyMatch(effect -> effect.operation != EffectCursor.EXPECT_VERSION)) {
+      PartRepairs.checkReversible(state, attempt.attempt().getDecision());
+    }
     List<Long> origins = listNamedOrigins(state, attempt);
     List<ResolvedEffect> effects = part.listLeaseEffects();
     if (origins.size() != effects.size()) {

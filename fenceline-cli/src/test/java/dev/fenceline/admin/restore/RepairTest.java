@@ -179,6 +179,30 @@ class RepairTest extends RecoveryTestBase {
     assertThat(readBalance(0)).isZero();
   }
 
+  /** The compensation has nothing to reverse, so its only effect is a marker in its home. */
+  @CartesianTest
+  void repairsNoCompensatedPartAfterARestoreHasLostTheAbort(@Values(ints = {0, 1}) int homeGroup)
+      throws IOException {
+    Planner.Run run = planner.commitEffects(homeGroup, false, createLine(0));
+    loseGroups(0);
+    resumeGroups(saveCertificates(run));
+    int resumedSequence = getSequence(0);
+    assertThat(abortRepair(0, run)).isEqualTo(OutcomeKind.ABORTED);
+    Planner.Run compensation =
+        planner.startAttempt(
+            Restores.getCompensation(run.getDecision()),
+            false,
+            List.of(List.of(new Effect.ExpectVersion(run.getDecision().getHome() + "/unused", 0))));
+    planner.deliverMessages(_ -> true);
+    assertThat(readOutcome(compensation).getKind()).isEqualTo(OutcomeKind.COMMITTED);
+    restoreGroup(0, resumedSequence);
+    resumeGroups(saveCertificates(compensation));
+
+    assertThat(repairParts(saveHistory(run), getRepairName(run)))
+        .containsOnly(PartStatus.State.COMPENSATED);
+    assertThat(readBalance(0)).isZero();
+  }
+
   @Test
   void repairsNothingWhileTheHomeMayGetACompensationBack() throws IOException {
     Planner.Run run = planner.commitEffects(1, false, createLine(0), createLine(1));

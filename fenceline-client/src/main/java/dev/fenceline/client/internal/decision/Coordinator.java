@@ -115,7 +115,7 @@ public final class Coordinator {
             launchers,
             id,
             key,
-            encoder.routeRead(id.home()),
+            getHomeGroup(id),
             DecisionListener.NONE,
             /* isSpeculationEnabled= */ false);
     decision.leaseOrigins = leaseOrigins;
@@ -128,6 +128,10 @@ public final class Coordinator {
         List.of(new EncodedBranch(key, parts, partIndexes.toByteArray())),
         getDefaultTimeout(),
         CertificateFormat.VERDICT);
+  }
+
+  public int getHomeGroup(DecisionId id) {
+    return encoder.routeRead(id.home());
   }
 
   public CompletableFuture<Outcome> abortDecision(DecisionId id) {

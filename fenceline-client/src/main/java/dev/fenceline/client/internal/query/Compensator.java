@@ -22,7 +22,6 @@ import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -98,10 +97,31 @@ public final class Compensator {
     return mapConcurrently(
             List.copyOf(parts.repairs.keySet()), group -> reverseRepair(original, group))
         .thenApply(
-            repaired ->
-                Stream.concat(reversals.stream(), repaired.stream().flatMap(Optional::stream))
-                    .sorted(Comparator.comparingInt(Reversal::group))
-                    .toList());
+            repaired -> {
+              SortedMap<Integer, Reversal> reversalsByGroup = new TreeMap<>();
+              Stream.concat(reversals.stream(), repaired.stream().flatMap(Optional::stream))
+                  .forEach(reversal -> reversalsByGroup.put(reversal.group(), reversal));
+              if (repaired.contains(Optional.<Reversal>empty())
+                  && reversalsByGroup.values().stream().allMatch(Reversal::mayBecomeEmpty)) {
+                addMarker(original, reversalsByGroup);
+              }
+              return List.copyOf(reversalsByGroup.values());
+            });
+  }
+
+  /**
+   * Adds an effect that changes nothing, so that the compensation gets an outcome. A restore can
+   * lose the abort of a repair, and only that outcome then prevents the repair.
+   */
+  private void addMarker(DecisionId original, SortedMap<Integer, Reversal> reversalsByGroup) {
+    int homeGroup = coordinator.getHomeGroup(original);
+    String unusedResource =
+        original.home() + "/" + RepairIds.createRepairName(original.toKey(), homeGroup);
+    reversalsByGroup.put(
+        homeGroup,
+        reversalsByGroup
+            .getOrDefault(homeGroup, new Reversal(homeGroup, List.of(), List.of()))
+            .withEffect(new Effect.ExpectVersion(unusedResource, 0)));
   }
 
   private CompletableFuture<Optional<Reversal>> reverseRepair(DecisionId original, int group) {
@@ -322,7 +342,7 @@ public final class Compensator {
     return new Compensation(
         status,
         Optional.ofNullable(outcome),
-        effects.stream().filter(effect -> !(effect instanceof Effect.VoidWindow)).toList(),
+        effects.stream().filter(effect -> !(effect instanceof Effect.VoidWindow || effect instanceof Effect.ExpectVersion)).toList(),
         listEffects(reversals).stream()
             .filter(effect -> Reversal.isLeaseEffect(effect) && !included.contains(effect))
             .toList(),

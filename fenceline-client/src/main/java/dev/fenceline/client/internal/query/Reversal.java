@@ -122,6 +122,17 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
     return new Reversal(group, remaining, commands);
   }
 
+  /** Returns whether a remainder can skip every step without a replacement. */
+  boolean mayBecomeEmpty() {
+    return steps.stream().allMatch(step -> step.isSkippable() && step.replacement() == null);
+  }
+
+  Reversal withEffect(Effect effect) {
+    List<Step> extended = new ArrayList<>(steps);
+    extended.add(new Step(effect, 0, 0));
+    return new Reversal(group, extended, commands);
+  }
+
   public List<Effect> listEffects() {
     return steps.stream().map(Step::effect).toList();
   }
