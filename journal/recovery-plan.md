@@ -64,7 +64,7 @@ The plan had 5.6 MB. A repeated `group repair` took 6 s.
 ## Limits
 
 - A compensation call that spans a whole second restore, which loses its abort of a repair, can commit after `group repair` has committed that repair.
-- A group with a signed restore and no backup at or below its restore point, or after it, cannot be accepted.
+- A backup with dropped blocks is [cut back](bug-restore-dropped-backup.md), usually to sequence 0.
 
 ## Tests that went
 

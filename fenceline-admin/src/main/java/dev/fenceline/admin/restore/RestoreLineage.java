@@ -69,7 +69,7 @@ final class RestoreLineage {
       if (other.getRestartEpoch() > Restores.getKeptRestartEpoch(head)
           && other.getKeptSequence() < current.getKeptSequence()) {
         throw new ConflictException(
-            "the backup holds blocks of group=%d that the restore with restart_epoch=%d dropped; restore a backup that was taken after that restore, or one that ends at or below sequence=%d"
+            "the backup holds blocks of group=%d that the restore with restart_epoch=%d dropped; restore a backup that was taken after that restore, or one that ends at or below sequence=%d. With the current cluster file, `restore` cuts this backup itself"
                 .formatted(head.getGroup(), other.getRestartEpoch(), other.getKeptSequence()));
       }
     }

@@ -11,6 +11,7 @@ import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
+import dev.fenceline.server.storage.backup.DroppedBlocks;
 import dev.fenceline.server.storage.backup.LogSignatures;
 import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.backup.RestartChoice;
@@ -24,10 +25,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -92,25 +95,27 @@ final class GroupRestart {
         new LogSignatures(
             new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), group);
     List<RestartChoice.Input<Path>> inputs = new ArrayList<>();
+    Map<Path, Long> restorePoints = new HashMap<>();
     for (Map.Entry<Path, BackupManifest> entry : backups.entrySet()) {
       LogSummary summary = Backups.readLogSummary(entry.getKey(), entry.getValue());
       if (backups.size() > 1) {
         signatures.verifyBackup(entry.getKey(), summary);
       }
+      OptionalLong restorePoint =
+          DroppedBlocks.findRestorePoint(summary, config.log().listRestores(group));
+      restorePoint.ifPresent(sequence -> restorePoints.put(entry.getKey(), sequence));
       inputs.add(
-          new RestartChoice.Input<>(entry.getKey(), summary, entry.getValue().finalIndexes()));
+          restorePoint.isPresent()
+              ? Backups.readCutInput(entry.getKey(), restorePoint.getAsLong())
+              : new RestartChoice.Input<>(
+                  entry.getKey(), summary, entry.getValue().finalIndexes()));
     }
     RestartChoice<Path> choice = RestartChoice.chooseBackup(inputs, config.log(), group);
     Path input = choice.input().backup();
     long keptSequence = choice.getKeptSequence();
     String description =
         "backup %s is kept up to sequence=%d, and %s"
-            .formatted(
-                input,
-                keptSequence,
-                choice.keepsPreparedBlocks()
-                    ? "holds every certified commit unless more than 4 members are lost or lying, or its own replica has altered its state"
-                    : "may lack later commits, because " + choice.lossCause());
+            .formatted(input, keptSequence, describeLoss(choice, restorePoints.get(input)));
     if (!Objects.equals(acceptedSequence, keptSequence)) {
       throw new IOException(
           "%s. Confirm that with --accept-loss-after %d".formatted(description, keptSequence));
@@ -119,6 +124,22 @@ final class GroupRestart {
     long epoch = Objects.requireNonNullElse(requestedEpoch, System.currentTimeMillis());
     return new Selection(
         input, Objects.requireNonNull(backups.get(input)), new RestartToken(epoch, keptSequence));
+  }
+
+  /** {@code restorePoint} is null unless a signed restore has dropped blocks of the choice. */
+  private static String describeLoss(RestartChoice<Path> choice, @Nullable Long restorePoint) {
+    if (restorePoint == null) {
+      return choice.keepsPreparedBlocks()
+          ? "holds every certified commit unless more than 4 members are lost or lying, or its own replica has altered its state"
+          : "may lack later commits, because " + choice.lossCause();
+    }
+    String cause = "a signed restore has dropped its blocks after sequence=" + restorePoint;
+    return choice.getKeptSequence() > 0 || restorePoint == 0
+        ? cause
+        : cause
+            + ". Its state cannot be rewound, so the group restarts empty, and only the external service's record, other groups and your files can rebuild it."
+            + " If that record is pruned or absent, the acceptance needs --ignore-unreachable, and the other leases, balances and outcomes are lost."
+            + " Prefer a backup from after that restore, or one with a checkpoint at or below that sequence";
   }
 
   private Selection findBackup(Map<Path, BackupManifest> backups, String text) throws IOException {

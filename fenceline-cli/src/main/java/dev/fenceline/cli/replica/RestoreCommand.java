@@ -97,7 +97,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
-        Backups.restoreBackup(input, backup, data, OptionalLong.empty(), true);
+        Backups.restoreBackup(input, backup, data, OptionalLong.empty());
       }
       printRestored(replica, backup.certifiedSequence());
     }
@@ -114,7 +114,7 @@ public final class RestoreCommand implements Callable<Integer> {
             selection.backup(),
             data,
             OptionalLong.of(token.restartEpoch()),
-            token.keptSequence() == selection.backup().certifiedSequence(),
+            token.keptSequence(),
             () -> {
               retireOldData(directory, replica, data, token.restartEpoch());
               GroupRestart.claimEpoch(directory, replica, token.restartEpoch());

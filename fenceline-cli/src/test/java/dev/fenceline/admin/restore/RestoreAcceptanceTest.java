@@ -262,7 +262,8 @@ class RestoreAcceptanceTest extends RecoveryTestBase {
     restoreGroup(0, 0);
     cluster.ledgerStatus.addRecoveriesBuilder().setThroughSequence(9);
     assertRefused(List.of(), "its recovery is unfinished");
-    assertRefused(List.of(), "external recover --directory D --index I --group 0 --commands execute");
+    assertRefused(
+        List.of(), "external recover --directory D --index I --group 0 --commands execute");
     cluster.ledgerStatus.clear().setStreamError("POSITION_ACKNOWLEDGED: group=0");
     assertRefused(List.of(), "its delivery has stopped with POSITION_ACKNOWLEDGED");
     cluster.ledgerStatus.setStreamError("RESTORE_PENDING: group=0");

@@ -7,11 +7,17 @@ import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.server.storage.backup.DroppedBlocks;
+import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores with a slow clock, a replaced block or a dropped mark. */
@@ -30,19 +36,61 @@ class RestoreLimitsTest extends RecoveryTestBase {
     checkSecondRestoreWithLowerEpoch(false);
   }
 
+  /** The state of the backup is at {@code checkpointSequence}, and its log ends at sequence 2. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void resumesFromABackupWithBlocksThatASignedRestoreHasDropped(long checkpointSequence)
+      throws IOException {
+    Planner.Run kept = planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.recordBlocks(0);
+    Planner.Run dropped = planner.commitEffects(0, false, Planner.createLine(0));
+    EngineGroup original = cluster.groups.get(0);
+    cluster.restoreGroup(original, 1);
+    resumeGroups(List.of());
+    cluster.restoreGroup(original, 2);
+    assertRefused(List.of(), "CONFLICT");
+
+    restoreCutBackup(original, checkpointSequence);
+    resumeGroups(saveHistory(kept, dropped));
+
+    assertKeepsWinner(kept);
+    assertThat(readOutcome(dropped)).isEqualTo(DecisionOutcome.getDefaultInstance());
+    assertThat(readBalance(0)).isOne();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A backup cannot be cut back to a signed restore point",
+      value = "A state cannot be rewound, and the acceptance reads no backup",
       withExceptions = AssertionError.class)
-  void resumesFromABackupWithBlocksThatASignedRestoreHasDropped() throws IOException {
+  void keepsAnUnrecordedCommitOfABackupWithADroppedCheckpoint() throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.get(0);
     cluster.restoreGroup(original, 1);
     resumeGroups(List.of());
-    cluster.restoreGroup(original, 2);
 
-    assertThat(cluster.acceptRestores(directory, List.of()).hasResumed()).isTrue();
+    restoreCutBackup(original, 2);
+    resumeGroups(List.of());
+
+    assertThat(readBalance(0)).isOne();
+  }
+
+  private void restoreCutBackup(EngineGroup original, long checkpointSequence) {
+    long restorePoint =
+        DroppedBlocks.findRestorePoint(
+                summarizeLog(original, 2), cluster.getVerifier().getConfig().log().listRestores(0))
+            .orElseThrow();
+    LogSummary cut =
+        DroppedBlocks.createCutInput(
+                original, summarizeLog(original, restorePoint), checkpointSequence, restorePoint)
+            .log();
+    cluster.restoreGroup(original, (int) cut.committed().getSequence());
+  }
+
+  private static LogSummary summarizeLog(EngineGroup group, long lastSequence) {
+    CommitProof proof = group.createProof(group.blocks.get((int) lastSequence - 1));
+    return LogSummary.EMPTY.addRecord(
+        LogRecord.newBuilder().setCommitProof(proof).build().toByteString());
   }
 
   private void checkSecondRestoreWithLowerEpoch(boolean keepsMembershipLog) throws IOException {

@@ -180,7 +180,8 @@ public final class ReplicaNode extends Node {
   }
 
   /** Stops the replica and fills its disk as {@code restore --restart-group} does. */
-  void restoreBackup(List<LogRecord> records, MemoryStateStore state, long newRestartEpoch) {
+  void restoreBackup(
+      List<LogRecord> records, @Nullable MemoryStateStore state, long newRestartEpoch) {
     cutPower();
     log = new SimulatedLog(this::drawSyncNanos);
     records.forEach(log::append);

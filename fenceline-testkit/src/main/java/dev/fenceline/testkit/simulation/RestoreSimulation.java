@@ -191,7 +191,7 @@ final class RestoreSimulation {
       operator.auditLoss(directory);
     }
     while (true) {
-      backups.forEach(SimulatedBackups::discardBackupsAboveCut);
+      backups.forEach(SimulatedBackups::startAcceptance);
       if (runUnderLoad(() -> operator.acceptRestores(directory, restored))) {
         break;
       }

@@ -5,6 +5,7 @@ import dev.fenceline.engine.StoredHistory;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.server.storage.MemoryStateStore;
+import dev.fenceline.server.storage.backup.DroppedBlocks;
 import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.backup.PreparedBlocks;
 import dev.fenceline.server.storage.backup.RestartChoice;
@@ -12,12 +13,16 @@ import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** The backups of one group, and its restarts from them by the production {@link RestartChoice}. */
 final class SimulatedBackups {
   private record Backup(
-      List<ByteString> records, MemoryStateStore state, List<BlockResults> chain) {}
+      List<ByteString> records,
+      MemoryStateStore state,
+      long checkpointSequence,
+      List<BlockResults> chain) {}
 
   private final SimulatedCluster cluster;
   private final RandomSampler sampler;
@@ -43,7 +48,9 @@ final class SimulatedBackups {
   /** Restarts the group, and returns whether final backups have kept every commit. */
   boolean restartGroup() {
     List<RestartChoice.Input<Backup>> inputs = new ArrayList<>();
-    inputs.add(sampler.drawPercent(30) ? backups.getLast() : sampler.selectItem(backups));
+    inputs.add(
+        cutDroppedBlocks(
+            sampler.drawPercent(30) ? backups.getLast() : sampler.selectItem(backups)));
     if (keptSequence == Long.MAX_VALUE && sampler.drawPercent(20)) {
       for (ReplicaNode survivor :
           sampler.selectItems(listIntactReplicas(), sampler.selectOne(1, 3, 4))) {
@@ -65,8 +72,11 @@ final class SimulatedBackups {
     Backup backup = choice.input().backup();
     oracle.observeRestore(group, restartEpoch, backup.chain(), keptSequence);
     cluster.getMonitor().forgetCheckpoints(group);
+    boolean isEmpty = backup.checkpointSequence() > keptSequence;
     List<LogRecord> records =
         backup.records().stream()
+            .filter(_ -> !isEmpty)
+            .flatMap(record -> DroppedBlocks.removeProofAbove(keptSequence, record).stream())
             .flatMap(
                 record ->
                     choice.keepsPreparedBlocks()
@@ -76,15 +86,46 @@ final class SimulatedBackups {
             .toList();
     cluster
         .listReplicas(group)
-        .forEach(replica -> replica.restoreBackup(records, backup.state(), restartEpoch));
+        .forEach(
+            replica ->
+                replica.restoreBackup(records, isEmpty ? null : backup.state(), restartEpoch));
     cluster.listReplicas(group).forEach(Node::start);
     return choice.keepsPreparedBlocks();
   }
 
-  /** Once an acceptance may have signed the last restart's cut, no later one can keep more. */
-  void discardBackupsAboveCut() {
-    backups.removeIf(backup -> backup.log().committed().getSequence() > keptSequence);
+  /** From now on, the running replicas belong to a history that an acceptance may have signed. */
+  void startAcceptance() {
     keptSequence = Long.MAX_VALUE;
+  }
+
+  private RestartChoice.Input<Backup> cutDroppedBlocks(RestartChoice.Input<Backup> input) {
+    OptionalLong restorePoint =
+        DroppedBlocks.findRestorePoint(
+            input.log(), cluster.getMembership().getConfig().log().listRestores(group));
+    if (restorePoint.isEmpty()) {
+      return input;
+    }
+    long sequence = restorePoint.getAsLong();
+    Backup backup = input.backup();
+    cluster
+        .getTrace()
+        .recordEvent(() -> "CUT BACKUP group=%d at sequence=%d".formatted(group, sequence));
+    return DroppedBlocks.createCutInput(
+        backup,
+        summarizeLog(
+            backup.records().stream()
+                .flatMap(record -> DroppedBlocks.removeProofAbove(sequence, record).stream())
+                .toList()),
+        backup.checkpointSequence(),
+        sequence);
+  }
+
+  private static LogSummary summarizeLog(List<ByteString> records) {
+    LogSummary summary = LogSummary.EMPTY;
+    for (ByteString record : records) {
+      summary = summary.addRecord(record);
+    }
+    return summary;
   }
 
   private List<ReplicaNode> listIntactReplicas() {
@@ -101,13 +142,10 @@ final class SimulatedBackups {
   private RestartChoice.Input<Backup> copyReplica(ReplicaNode replica, List<Integer> finalIndexes) {
     List<ByteString> records = new ArrayList<>();
     replica.getLog().replay((_, record) -> records.add(record));
-    LogSummary summary = LogSummary.EMPTY;
-    for (ByteString record : records) {
-      summary = summary.addRecord(record);
-    }
+    MemoryStateStore state = copyState(replica);
     return new RestartChoice.Input<>(
-        new Backup(records, copyState(replica), List.copyOf(oracle.getChain(group))),
-        summary,
+        new Backup(records, state, state.getDurableSequence(), List.copyOf(oracle.getChain(group))),
+        summarizeLog(records),
         finalIndexes);
   }
 }

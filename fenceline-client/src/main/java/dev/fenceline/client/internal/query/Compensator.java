@@ -342,7 +342,12 @@ public final class Compensator {
     return new Compensation(
         status,
         Optional.ofNullable(outcome),
-        effects.stream().filter(effect -> !(effect instanceof Effect.VoidWindow || effect instanceof Effect.ExpectVersion)).toList(),
+        effects.stream()
+            .filter(
+                effect ->
+                    !(effect instanceof Effect.VoidWindow
+                        || effect instanceof Effect.ExpectVersion))
+            .toList(),
         listEffects(reversals).stream()
             .filter(effect -> Reversal.isLeaseEffect(effect) && !included.contains(effect))
             .toList(),

@@ -16,6 +16,7 @@ import dev.fenceline.server.storage.log.DamagedLogException;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.log.LogReader;
 import dev.fenceline.server.storage.rocks.StateFiles;
+import dev.fenceline.server.storage.rocks.StateVerifier;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -142,28 +143,27 @@ public final class Backups {
    *
    * @param restartEpoch if empty, the replica does not vote until it has rejoined through intact
    *     peers. Otherwise it votes from this epoch on, which must exceed every epoch ever used.
-   * @param keepsPreparedBlocks if false, the restored log ends with its last commit proof
    */
   public static void restoreBackup(
-      Path input,
-      BackupManifest manifest,
-      DataDirectory data,
-      OptionalLong restartEpoch,
-      boolean keepsPreparedBlocks)
+      Path input, BackupManifest manifest, DataDirectory data, OptionalLong restartEpoch)
       throws IOException {
-    restoreBackup(input, manifest, data, restartEpoch, keepsPreparedBlocks, () -> {});
+    restoreBackup(input, manifest, data, restartEpoch, manifest.certifiedSequence(), () -> {});
   }
 
   /**
    * The same, and calls {@code listener} once the copy is verified. Only after that call must
    * {@code data} be empty.
+   *
+   * @param keptSequence if below the backup's highest certificate, the restored log ends with its
+   *     last commit proof up to this sequence. If that is 0, {@code data} gets no block and no
+   *     state.
    */
   public static void restoreBackup(
       Path input,
       BackupManifest manifest,
       DataDirectory data,
       OptionalLong restartEpoch,
-      boolean keepsPreparedBlocks,
+      long keptSequence,
       VerificationListener listener)
       throws IOException {
     data.markUsed();
@@ -172,14 +172,19 @@ public final class Backups {
     try {
       checkDigests(input, manifest.files(), copyData(input, staging));
       checkSummary(input, manifest, BackupVerifier.verifyCopy(staging, "backup " + input, staging));
-      if (!keepsPreparedBlocks) {
-        PreparedBlocks.removeCertificates(staging.resolve(DataDirectory.LOG_DIRECTORY));
+      Path log = staging.resolve(DataDirectory.LOG_DIRECTORY);
+      boolean isCut = keptSequence < manifest.certifiedSequence();
+      if (isCut) {
+        LogReader.rewriteCopy(log, record -> DroppedBlocks.removeProofAbove(keptSequence, record));
+        PreparedBlocks.removeCertificates(log);
       }
       listener.onCopyVerified();
       checkEmpty(data);
       RestartMarker.writeEpoch(data, restartEpoch.orElse(0));
-      Files.move(staging.resolve(DataDirectory.STATE_DIRECTORY), data.getStatePath());
-      DurableFiles.renameFile(staging.resolve(DataDirectory.LOG_DIRECTORY), data.getLogPath());
+      if (!isCut || keptSequence > 0) {
+        Files.move(staging.resolve(DataDirectory.STATE_DIRECTORY), data.getStatePath());
+        DurableFiles.renameFile(log, data.getLogPath());
+      }
     } finally {
       DurableFiles.deleteRecursively(staging);
     }
@@ -193,6 +198,22 @@ public final class Backups {
     LogSummary summary = LogSummary.readSummary(input.resolve(DataDirectory.LOG_DIRECTORY));
     checkSummary(input, manifest, summary);
     return summary;
+  }
+
+  /** Returns what the backup in {@code input} keeps up to {@code restorePoint}. */
+  public static RestartChoice.Input<Path> readCutInput(Path input, long restorePoint)
+      throws IOException {
+    Path libraryDirectory = Files.createTempDirectory("fenceline-restore");
+    try {
+      return DroppedBlocks.createCutInput(
+          input,
+          LogSummary.readSummary(input.resolve(DataDirectory.LOG_DIRECTORY), restorePoint),
+          StateVerifier.verifyState(input.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory)
+              .sequence(),
+          restorePoint);
+    } finally {
+      DurableFiles.deleteRecursively(libraryDirectory);
+    }
   }
 
   /** Throws if a restore would replace data. */

@@ -36,9 +36,18 @@ public record LogSummary(long epoch, BlockId certified, BlockId committed, Resto
       Comparator.comparing(LogSummary::certified, BY_RANK);
 
   public static LogSummary readSummary(Path logDirectory) throws IOException {
+    return readSummary(logDirectory, Long.MAX_VALUE);
+  }
+
+  /** The same, without the commit proofs above {@code maxSequence}. */
+  static LogSummary readSummary(Path logDirectory, long maxSequence) throws IOException {
     LogSummary[] summary = {EMPTY};
     try (LogReader reader = new LogReader(logDirectory)) {
-      reader.visitRecords((_, record) -> summary[0] = summary[0].addRecord(record));
+      reader.visitRecords(
+          (_, record) -> {
+            LogSummary next = summary[0].addRecord(record);
+            summary[0] = next.committed.getSequence() <= maxSequence ? next : summary[0];
+          });
     }
     return summary[0];
   }

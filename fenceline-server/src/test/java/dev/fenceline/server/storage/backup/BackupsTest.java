@@ -84,7 +84,7 @@ class BackupsTest {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
         .isEqualTo("rwx------");
     try (DataDirectory data = formatDirectory(path.resolve("target"))) {
-      Backups.restoreBackup(backup, manifest, data, OptionalLong.empty(), true);
+      Backups.restoreBackup(backup, manifest, data, OptionalLong.empty());
       try (FileLog log = fixture.openLog(data);
           RocksStateStore store = fixture.openStore(data, 0)) {
         assertThat(log.mayHaveLostRecords()).isTrue();
@@ -92,8 +92,7 @@ class BackupsTest {
         assertThat(RestartMarker.readEpoch(data)).isZero();
         assertThat(store.get(KEY)).isEqualTo(VALUE);
       }
-      assertThatThrownBy(
-              () -> Backups.restoreBackup(backup, manifest, data, OptionalLong.empty(), true))
+      assertThatThrownBy(() -> Backups.restoreBackup(backup, manifest, data, OptionalLong.empty()))
           .hasMessageContaining("holds data");
     }
   }
@@ -102,7 +101,7 @@ class BackupsTest {
   void countsNoRestoredDirectoryAsASurvivorBeforeItsFirstCommit() throws IOException {
     Path target = path.resolve("target");
     try (DataDirectory data = openDirectory(target)) {
-      Backups.restoreBackup(backup, manifest, data, OptionalLong.of(1000), true);
+      Backups.restoreBackup(backup, manifest, data, OptionalLong.of(1000));
     }
     try (FinalBackups survivors = new FinalBackups()) {
       survivors.lockReplica(target, StorageFixture.CLUSTER_ID, StorageFixture.REPLICA);
@@ -114,7 +113,7 @@ class BackupsTest {
   @Test
   void permitsVotingOnlyInTheRestartEpoch() throws IOException {
     try (DataDirectory data = openDirectory(path.resolve("target"))) {
-      Backups.restoreBackup(backup, manifest, data, OptionalLong.of(1000), true);
+      Backups.restoreBackup(backup, manifest, data, OptionalLong.of(1000));
       assertThat(LogSummary.readSummary(data.getLogPath()))
           .isEqualTo(
               new LogSummary(
@@ -139,7 +138,7 @@ class BackupsTest {
       assertThatThrownBy(() -> RestartMarker.checkNotSuperseded(source, claim))
           .hasMessageContaining("is from before the group's restore with restart_epoch=1000")
           .hasMessageContaining("restore the group from that backup. Keep " + claim);
-      Backups.restoreBackup(backup, manifest, target, OptionalLong.of(1000), true);
+      Backups.restoreBackup(backup, manifest, target, OptionalLong.of(1000));
       RestartMarker.checkNotSuperseded(target, claim);
       // A replica that has rejoined on an empty directory has the epoch only in its log.
       RestartMarker.writeEpoch(target, 0);
@@ -157,7 +156,7 @@ class BackupsTest {
     try (DataDirectory source = openDirectory(path.resolve("source"));
         DataDirectory target = openDirectory(otherHost.resolve("target"))) {
       Files.writeString(RestartMarker.getClaimPath(otherHost, REPLICA), "1000");
-      Backups.restoreBackup(backup, manifest, target, OptionalLong.of(1000), true);
+      Backups.restoreBackup(backup, manifest, target, OptionalLong.of(1000));
       assertThatThrownBy(
               () ->
                   RestartMarker.checkNotSuperseded(
@@ -170,8 +169,7 @@ class BackupsTest {
   void rejectsAnAlteredBackupAndLeavesTheTargetEmpty() throws IOException {
     flipBit(findFiles(backup, ".blob").getFirst(), 40);
     try (DataDirectory data = openDirectory(path.resolve("target"))) {
-      assertThatThrownBy(
-              () -> Backups.restoreBackup(backup, manifest, data, OptionalLong.empty(), true))
+      assertThatThrownBy(() -> Backups.restoreBackup(backup, manifest, data, OptionalLong.empty()))
           .hasMessageContainingAll("damaged", ".blob");
       assertThat(DurableFiles.listFiles(data.getPath())).hasSize(2);
     }
@@ -330,8 +328,7 @@ class BackupsTest {
 
   private void assertRestoreFails(BackupManifest restored) throws IOException {
     try (DataDirectory data = openDirectory(path.resolve("target"))) {
-      assertThatThrownBy(
-              () -> Backups.restoreBackup(backup, restored, data, OptionalLong.of(1000), true))
+      assertThatThrownBy(() -> Backups.restoreBackup(backup, restored, data, OptionalLong.of(1000)))
           .hasMessageContaining("backup " + backup + " is damaged")
           .hasMessageNotContaining("altered");
       assertThat(DurableFiles.listFiles(data.getPath())).hasSize(2);

@@ -139,7 +139,7 @@ class OnlineBackupTest {
     StorageFixture restored = new StorageFixture();
     try (DataDirectory data =
         openDirectory(backup.resolveSibling(backup.getFileName() + "-restored"))) {
-      Backups.restoreBackup(backup, manifest, data, OptionalLong.empty(), true);
+      Backups.restoreBackup(backup, manifest, data, OptionalLong.empty());
       try (FileLog log = restored.openLog(data);
           RocksStateStore store = restored.openStore(data, 0)) {
         Set<Long> sequences = new TreeSet<>();

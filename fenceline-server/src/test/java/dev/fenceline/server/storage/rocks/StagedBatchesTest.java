@@ -56,7 +56,7 @@ class StagedBatchesTest {
               backup,
               Duration.ZERO,
               false);
-      Backups.restoreBackup(backup, manifest, restored, OptionalLong.empty(), true);
+      Backups.restoreBackup(backup, manifest, restored, OptionalLong.empty());
       for (DataDirectory copy : List.of(data, restored)) {
         try (RocksStateStore store = fixture.openStore(copy, Long.MAX_VALUE)) {
           assertThat(
