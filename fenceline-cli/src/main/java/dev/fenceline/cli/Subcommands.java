@@ -13,6 +13,7 @@ import dev.fenceline.cli.ledger.ExternalServiceCommand;
 import dev.fenceline.cli.ledger.LedgerCommand;
 import dev.fenceline.cli.membership.MemberCommand;
 import dev.fenceline.cli.membership.TerminalCommand;
+import dev.fenceline.cli.membership.ZoneCommand;
 import dev.fenceline.cli.replica.BackupCommand;
 import dev.fenceline.cli.replica.ReplicaCommand;
 import dev.fenceline.cli.replica.RestoreCommand;
@@ -41,6 +42,7 @@ final class Subcommands {
     classes.add(GroupCommand.class);
     classes.add(MemberCommand.class);
     classes.add(TerminalCommand.class);
+    classes.add(ZoneCommand.class);
 
     // Replicas and their data.
     classes.add(ReplicaCommand.class);

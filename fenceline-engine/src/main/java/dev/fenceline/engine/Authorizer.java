@@ -103,6 +103,10 @@ final class Authorizer {
     }
   }
 
+  ClusterConfig getAppliedConfig() {
+    return config;
+  }
+
   /** Returns the membership changes that this group has ordered. */
   MembershipLog getAppliedLog() {
     return config.log();

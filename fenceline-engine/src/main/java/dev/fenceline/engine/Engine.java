@@ -198,6 +198,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public long getTimestamp() {
+    return state.clock.getTimestamp();
+  }
+
+  @Override
   public int getReservationCount() {
     return state.reservations.listAttempts().size();
   }

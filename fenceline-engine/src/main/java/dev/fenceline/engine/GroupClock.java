@@ -17,8 +17,8 @@ final class GroupClock {
   private static final long MAX_PHYSICAL_TIME_MS = 8_000_000_000_000L;
 
   private final int group;
-  private final int groupCount;
   private final long backwardJumpMs;
+  private int timestampModulus;
   private long nowMs;
   private long offsetMs;
   private long timestamp;
@@ -27,7 +27,7 @@ final class GroupClock {
 
   GroupClock(ClusterConfig config, int group, ClockState state) {
     this.group = group;
-    this.groupCount = config.groupCount();
+    this.timestampModulus = config.getTimestampModulus();
     this.backwardJumpMs = JUMP_TOLERANCE_MULTIPLE * config.getSetting(Setting.CLOCK_TOLERANCE_MS);
     this.nowMs = state.getGroupClockMs();
     this.offsetMs = state.getOffsetMs();
@@ -39,6 +39,12 @@ final class GroupClock {
   /** Limits a block time to a range in which no arithmetic of the engine overflows. */
   static long clampTimeMs(long timeMs) {
     return Math.clamp(timeMs, 0, MAX_PHYSICAL_TIME_MS);
+  }
+
+  /** Requires the configuration that the group has ordered, as the constructor does. */
+  void applyConfig(ClusterConfig config) {
+    timestampModulus = config.getTimestampModulus();
+    observeTimestamp(config.log().getTimestampFloor(group));
   }
 
   void advanceTime(long blockTimeMs) {
@@ -87,7 +93,7 @@ final class GroupClock {
   }
 
   long getNextCommitTimestamp() {
-    return timestamp + 1 + Math.floorMod(group - (timestamp + 1), groupCount);
+    return timestamp + 1 + Math.floorMod(group - (timestamp + 1), timestampModulus);
   }
 
   /**

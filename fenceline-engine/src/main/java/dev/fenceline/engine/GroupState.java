@@ -103,7 +103,7 @@ final class GroupState {
       authorizer.applyConfig(groupConfig);
     }
 
-    clock = new GroupClock(config, group, row.getClock());
+    clock = new GroupClock(authorizer.getAppliedConfig(), group, row.getClock());
     retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
 
     cache = new RowCache(config.getSetting(Setting.ENGINE_CACHE_BYTES));
@@ -277,6 +277,7 @@ final class GroupState {
 
   private void applyConfig(GroupConfig newConfig) {
     authorizer.applyConfig(newConfig);
+    clock.applyConfig(authorizer.getAppliedConfig());
     retention.setConsumers(authorizer.listConsumers());
     groupConfig = newConfig;
     isConfigChanged = true;

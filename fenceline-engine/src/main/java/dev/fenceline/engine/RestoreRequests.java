@@ -301,7 +301,8 @@ final class RestoreRequests {
     checkTimestamp(imported.getCommitTimestamp());
     for (PartReference part : imported.getBranch().getPartsList()) {
       checkArgument(
-          part.getGroup() >= 0 && part.getGroup() < state.config.groupCount(),
+          part.getGroup() >= 0
+              && part.getGroup() < state.authorizer.getAppliedConfig().groupCount(),
           ReasonCode.OUTCOME_GROUP_UNKNOWN,
           part.getGroup());
     }

@@ -178,6 +178,9 @@ public interface StateMachine {
 
   int getReservationCount();
 
+  /** Returns the hybrid clock: at least every timestamp that the group has issued. */
+  long getTimestamp();
+
   /** Lists the last restore of each other group whose lost blocks this group refuses. */
   List<RestoreStart> listVoidedHistories();
 

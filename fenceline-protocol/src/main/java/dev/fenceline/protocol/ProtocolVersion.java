@@ -72,6 +72,10 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  public boolean addsGroups() {
+    return isAtLeast(V4);
+  }
+
   public boolean isAtLeast(ProtocolVersion other) {
     return getNumber() >= other.getNumber();
   }

@@ -116,6 +116,17 @@ final class EffectStore implements AutoCloseable {
     return store;
   }
 
+  /**
+   * Starts a group that the database lacks at its first block. If the database is an outdated
+   * backup, the group's acknowledgements refuse that position.
+   */
+  synchronized void addGroup(int group) throws SQLException {
+    executeUpdate(
+        "INSERT OR IGNORE INTO positions VALUES (?, ?, 0, 0, 0)",
+        group,
+        Position.createStart(group).toString());
+  }
+
   synchronized SavedPosition loadPosition(int group) throws SQLException {
     try (PreparedStatement query =
             prepareStatement(

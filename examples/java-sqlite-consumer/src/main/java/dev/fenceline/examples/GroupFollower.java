@@ -32,6 +32,7 @@ final class GroupFollower {
 
   /** Subscribes again after a retryable failure, such as a restore that awaits the operator. */
   Void followGroup() throws SQLException, InterruptedException {
+    store.addGroup(group);
     while (true) {
       try {
         verifyDatabase();

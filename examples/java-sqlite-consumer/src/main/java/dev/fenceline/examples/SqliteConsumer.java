@@ -75,11 +75,12 @@ public final class SqliteConsumer {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopThreads(threads)));
     try {
       CompletionService<Void> tasks = new ExecutorCompletionService<>(threads);
-      for (int group : consumer.listGroups()) {
-        var follower = new GroupFollower(consumer, store, group);
-        tasks.submit(follower::followGroup);
-        tasks.submit(() -> runCommands(follower));
-      }
+      consumer.visitGroups(
+          group -> {
+            var follower = new GroupFollower(consumer, store, group);
+            tasks.submit(follower::followGroup);
+            tasks.submit(() -> runCommands(follower));
+          });
       Future<Void> ended = tasks.take();
       if (!threads.isShutdown()) {
         ended.get();

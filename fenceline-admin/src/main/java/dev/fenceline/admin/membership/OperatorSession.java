@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -193,9 +194,15 @@ public final class OperatorSession implements AutoCloseable {
    */
   public void publishChange(MembershipChange.Builder change, @Nullable MemberSecrets secrets)
       throws IOException {
+    publishChangeWithKeys(change, secrets == null ? List.of() : List.of(secrets));
+  }
+
+  /** Like {@link #publishChange}, for a change that introduces the keys of several members. */
+  public void publishChangeWithKeys(MembershipChange.Builder change, List<MemberSecrets> secrets)
+      throws IOException {
     ClusterConfig changed = checkChange(change);
-    if (secrets != null) {
-      StagedKeys.stageKeys(directory, secrets);
+    for (MemberSecrets memberSecrets : secrets) {
+      StagedKeys.stageKeys(directory, memberSecrets);
     }
     boolean hasNewOperatorKey =
         changed.log().isRetired(getConfig().getPublicKey(Principal.OPERATOR));
@@ -234,10 +241,16 @@ public final class OperatorSession implements AutoCloseable {
 
   /** Waits until 5 replicas of every group have applied all changes. */
   public void waitUntilApplied() throws IOException, InterruptedException {
+    waitUntilApplied(_ -> true);
+  }
+
+  /** Like {@link #waitUntilApplied()}, for the groups that {@code isAwaited} selects. */
+  public void waitUntilApplied(IntPredicate isAwaited) throws IOException, InterruptedException {
     int generation = getConfig().getGeneration();
     long startNanos = System.nanoTime();
     Map<Integer, CompletableFuture<Map<Integer, ReplicaStatus>>> pendingGroups = new TreeMap<>();
     IntStream.range(0, getConfig().groupCount())
+        .filter(isAwaited)
         .forEach(group -> pendingGroups.put(group, readStatuses(group)));
     waitUntil(
         () -> {

@@ -101,7 +101,7 @@ final class ClusterInitializer {
     return getDefaultLayout(directory).getDataRoot().resolve(member + ".moved");
   }
 
-  private static boolean isUnused(ClusterDirectory directory, Principal member) throws IOException {
+  static boolean isUnused(ClusterDirectory directory, Principal member) throws IOException {
     if (member.role() == Principal.Role.CONSUMER) {
       return new LedgerDirectory(directory, member).isUnused();
     }
@@ -127,7 +127,7 @@ final class ClusterInitializer {
     return ClusterDirectory.ofConfig(directory.getRoot(), directory.getConfig());
   }
 
-  private static void formatMembers(ClusterDirectory directory, Collection<Principal> members)
+  static void formatMembers(ClusterDirectory directory, Collection<Principal> members)
       throws IOException {
     for (Principal member : members) {
       if (member.role() == Principal.Role.REPLICA) {

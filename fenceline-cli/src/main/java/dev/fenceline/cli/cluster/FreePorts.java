@@ -20,7 +20,7 @@ public final class FreePorts {
   private static final String DEFAULT_RANGE = "10000-16383";
   private static final String RANGE_VARIABLE = "FENCELINE_PORT_RANGE";
   private static final Pattern RANGE_PATTERN = Pattern.compile("([1-9]\\d{0,4})-([1-9]\\d{0,4})");
-  private static final int MAX_PORT = 65_535;
+  public static final int MAX_PORT = 65_535;
 
   private FreePorts() {}
 
@@ -54,7 +54,7 @@ public final class FreePorts {
             .formatted(portCount, allowedRange, RANGE_VARIABLE));
   }
 
-  private static boolean isFree(int port) {
+  static boolean isFree(int port) {
     try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return socket.isBound();
     } catch (IOException exception) {

@@ -1,5 +1,6 @@
 package dev.fenceline.cli.decision;
 
+import dev.fenceline.cli.membership.AddGroupCommand;
 import dev.fenceline.cli.restore.AcceptRestoreCommand;
 import dev.fenceline.cli.restore.RepairCommand;
 import dev.fenceline.client.ClusterOperations;
@@ -21,9 +22,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "group",
     description =
-        "Hand over a group's leadership, resume its pruning, accept its restore, or repair its lost parts.",
+        "Add a group, hand over its leadership, resume its pruning, accept its restore, or repair its lost parts.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      AddGroupCommand.class,
       GroupCommand.Handover.class,
       GroupCommand.ResumePruning.class,
       AcceptRestoreCommand.class,

@@ -31,6 +31,11 @@ abstract class ChangeCommand implements Callable<Integer> {
   /** Runs after the wait for the groups, even if one of them has not applied the changes. */
   void finishChanges(OperatorSession session) throws IOException, InterruptedException {}
 
+  void waitUntilApplied(OperatorSession session) throws IOException, InterruptedException {
+    session.waitUntilApplied();
+    printLine("Every group has applied generation " + session.getConfig().getGeneration() + ".");
+  }
+
   boolean isSigning() {
     return true;
   }
@@ -51,8 +56,7 @@ abstract class ChangeCommand implements Callable<Integer> {
             "Generation %d: %s.".formatted(++generation, MembershipChanges.describeChange(change)));
       }
       try {
-        session.waitUntilApplied();
-        printLine("Every group has applied generation " + generation + ".");
+        waitUntilApplied(session);
       } finally {
         finishChanges(session);
       }

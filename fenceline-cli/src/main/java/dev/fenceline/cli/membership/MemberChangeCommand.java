@@ -8,7 +8,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MemberSecrets;
-import dev.fenceline.protocol.crypto.CertificateAuthority;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,11 +33,7 @@ abstract class MemberChangeCommand extends ChangeCommand {
   }
 
   final MemberSecrets generateSecrets(ClusterDirectory directory) {
-    return new MemberSecrets(
-        getMember(),
-        ClusterDirectory.parseKeyFile(
-            directory.getAuthorityKeyFile(),
-            key -> new CertificateAuthority(directory.getConfig().certificateAuthority(), key)));
+    return new MemberSecrets(getMember(), directory.loadAuthority());
   }
 
   /** Writes a cluster directory with only the cluster file and the member's new keys. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /**
  * Delivers committed effects, each once and in each resource's version order. It verifies every
@@ -29,6 +30,12 @@ public interface EffectConsumer extends AutoCloseable {
 
   /** Returns the groups that the cluster file lets this member read, in ascending order. */
   List<Integer> listGroups();
+
+  /**
+   * Calls {@code visitor} once for each group of {@link #listGroups}: for the present ones before
+   * it returns, and for each later one on the network thread, where it must not block.
+   */
+  void visitGroups(IntConsumer visitor);
 
   /**
    * Delivers the blocks after {@code position}. A registered consumer gets {@link

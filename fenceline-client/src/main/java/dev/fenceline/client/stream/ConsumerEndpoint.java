@@ -17,12 +17,15 @@ import dev.fenceline.protocol.wire.Frame;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +125,23 @@ public final class ConsumerEndpoint implements EffectConsumer {
                     || config.getMember(principal).consumedGroups().contains(group))
         .boxed()
         .toList();
+  }
+
+  @Override
+  public void visitGroups(IntConsumer visitor) {
+    Set<Integer> visited = ConcurrentHashMap.newKeySet();
+    Runnable visitNewGroups =
+        () -> listGroups().stream().filter(visited::add).forEach(visitor::accept);
+    Principal principal = environment.keyring().getPrincipal();
+    environment
+        .membership()
+        .addListener(
+            config -> {
+              if (config.members().containsKey(principal)) {
+                environment.scheduler().execute(visitNewGroups);
+              }
+            });
+    visitNewGroups.run();
   }
 
   @Override

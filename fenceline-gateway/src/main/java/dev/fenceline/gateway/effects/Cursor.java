@@ -3,6 +3,7 @@ package dev.fenceline.gateway.effects;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.protocol.Names;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -30,8 +31,12 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
     return text.contains("@");
   }
 
-  /** A snapshot's cursor may name other groups than {@code groups}, and only common ones count. */
-  static Cursor parseCursor(String text, List<Integer> groups) {
+  /**
+   * A snapshot's cursor may name other groups than {@code groups}, and only common ones count.
+   * Another cursor may precede the groups from {@code firstAddedGroup} on, which then start at
+   * their first block.
+   */
+  static Cursor parseCursor(String text, List<Integer> groups, int firstAddedGroup) {
     if (text.equals("now")) {
       return new Cursor(groups, List.of(), null);
     }
@@ -52,7 +57,15 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
               .formatted(Names.quote(text)),
           exception);
     }
-    List<Position> positions = named.sorted(Comparator.comparingInt(Position::getGroup)).toList();
+    List<Position> positions = new ArrayList<>(named.toList());
+    for (int group : groups) {
+      if (snapshot == null
+          && group >= firstAddedGroup
+          && positions.stream().noneMatch(position -> position.getGroup() == group)) {
+        positions.add(Position.createStart(group));
+      }
+    }
+    positions.sort(Comparator.comparingInt(Position::getGroup));
     List<Integer> namedGroups = positions.stream().map(Position::getGroup).toList();
     if (snapshot == null ? !namedGroups.equals(groups) : namedGroups.isEmpty()) {
       throw new IllegalArgumentException(

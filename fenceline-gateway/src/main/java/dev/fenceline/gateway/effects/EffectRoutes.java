@@ -20,8 +20,6 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -96,16 +94,12 @@ public final class EffectRoutes {
     }
     ClusterConfig config = directory.get().getConfig();
     String prefix = parsePrefix(config, query);
-    Cursor cursor = Cursor.parseCursor(cursorText, listGroups(config, prefix));
-    for (int group : cursor.groups()) {
-      if (!config.isGrantedGroup(coordinator, group)) {
-        throw Problem.fromCode(
-            "PERMISSION_DENIED",
-            "%s lacks a grant for a terminal that shares group=%d with %s"
-                .formatted(coordinator, group, Names.quote(prefix)));
-      }
-    }
-    return hub.openWatch(cursor, new EffectFilter(prefix, cursor.snapshot()));
+    var groups = new WatchedGroups(() -> directory.get().getConfig(), coordinator, prefix);
+    Cursor cursor = groups.parseCursor(cursorText);
+    return hub.openWatch(
+        cursor,
+        new EffectFilter(prefix, cursor.snapshot()),
+        cursor.snapshot() == null ? groups::pollNewGroups : List::of);
   }
 
   /** Returns the prefix of the names that match both {@code terminal} and {@code prefix}. */
@@ -127,28 +121,6 @@ public final class EffectRoutes {
               .formatted(Names.quote(prefix), Names.quote(terminal)));
     }
     return prefix;
-  }
-
-  /** Returns the groups that can hold a name with {@code prefix} in a granted terminal. */
-  private List<Integer> listGroups(ClusterConfig config, String prefix) {
-    List<String> terminals =
-        config.terminals().keySet().stream()
-            .filter(name -> name.startsWith(prefix) || prefix.startsWith(name + "/"))
-            .toList();
-    if (terminals.isEmpty()) {
-      throw new IllegalArgumentException("no terminal matches prefix " + Names.quote(prefix));
-    }
-    Set<Integer> groups = new TreeSet<>();
-    terminals.stream()
-        .filter(name -> config.isGranted(coordinator, name))
-        .forEach(name -> groups.addAll(config.getShardMap().listGroups(name)));
-    if (groups.isEmpty()) {
-      throw Problem.fromCode(
-          "PERMISSION_DENIED",
-          coordinator + " has no grant for a terminal with prefix " + Names.quote(prefix));
-    }
-    boolean hasWholeZone = prefix.indexOf('/') != prefix.lastIndexOf('/');
-    return hasWholeZone ? List.of(config.getGroup(prefix)) : List.copyOf(groups);
   }
 
   private static void addGauge(

@@ -12,11 +12,13 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,8 @@ final class Watch {
 
   private final EventLoop eventLoop;
   private final EffectFilter filter;
+  private final Supplier<List<Position>> newGroups;
+  private final IntFunction<GroupFeeds> getFeeds;
   private final CompletableFuture<Response> response = new CompletableFuture<>();
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
 
@@ -57,7 +61,13 @@ final class Watch {
   private long writeNanos;
   private long heartbeatNanos;
 
-  Watch(EventLoop eventLoop, EffectFilter filter) {
+  Watch(
+      EventLoop eventLoop,
+      EffectFilter filter,
+      Supplier<List<Position>> newGroups,
+      IntFunction<GroupFeeds> getFeeds) {
+    this.newGroups = newGroups;
+    this.getFeeds = getFeeds;
     this.eventLoop = eventLoop;
     this.filter = filter;
   }
@@ -72,12 +82,10 @@ final class Watch {
     return closure;
   }
 
-  void followGroups(List<Position> positions, IntFunction<GroupFeeds> getFeeds) {
+  void followGroups(List<Position> positions) {
     if (failure == null) {
       startNanos = System.nanoTime();
-      for (Position position : positions) {
-        followers.add(getFeeds.apply(position.getGroup()).addFollower(this, position));
-      }
+      addFollowers(positions);
       sendEvents();
     }
   }
@@ -117,6 +125,13 @@ final class Watch {
    * stall.
    */
   void onTick() {
+    if (!followers.isEmpty()) {
+      try {
+        addFollowers(newGroups.get());
+      } catch (RuntimeException exception) {
+        endWithFailure(exception);
+      }
+    }
     sendEvents();
     if (connection == null || followers.isEmpty() || isWritePending || partialBlock != null) {
       return;
@@ -145,6 +160,13 @@ final class Watch {
       connection.output().abortConnection();
     }
     onConnectionClosed();
+  }
+
+  private void addFollowers(List<Position> positions) {
+    for (Position position : positions) {
+      followers.add(getFeeds.apply(position.getGroup()).addFollower(this, position));
+    }
+    followers.sort(Comparator.comparingInt(follower -> follower.position.getGroup()));
   }
 
   private void respondIfConfirmed() {

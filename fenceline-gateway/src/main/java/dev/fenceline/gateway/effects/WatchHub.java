@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,10 +59,11 @@ final class WatchHub {
     eventLoop.scheduleWithFixedDelay(this::onTick, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
   }
 
-  /** Any thread may call it. */
-  CompletableFuture<Response> openWatch(Cursor cursor, EffectFilter filter) {
+  /** Any thread may call it. Each tick adds the positions from {@code newGroups} to the watch. */
+  CompletableFuture<Response> openWatch(
+      Cursor cursor, EffectFilter filter, Supplier<List<Position>> newGroups) {
     return CompletableFuture.completedFuture(cursor)
-        .thenComposeAsync(start -> addWatch(start, filter), eventLoop);
+        .thenComposeAsync(start -> addWatch(start, filter, newGroups), eventLoop);
   }
 
   /**
@@ -113,14 +115,15 @@ final class WatchHub {
     nextPassNanos = 2 * System.nanoTime() - startNanos;
   }
 
-  private CompletableFuture<Response> addWatch(Cursor cursor, EffectFilter filter) {
+  private CompletableFuture<Response> addWatch(
+      Cursor cursor, EffectFilter filter, Supplier<List<Position>> newGroups) {
     if (stopCause != null) {
       throw stopCause;
     }
     if (watches.size() == MAX_WATCHES) {
       evictBlockedWatch();
     }
-    var watch = new Watch(eventLoop, filter);
+    var watch = new Watch(eventLoop, filter, newGroups, this::getFeeds);
     watches.add(watch);
     watch.getClosure().thenRun(() -> watches.remove(watch));
     if (cursor.positions().isEmpty()) {
@@ -131,12 +134,9 @@ final class WatchHub {
             (_, failure) -> Optional.ofNullable(failure).ifPresent(watch::endWithFailure));
       }
       CompletableFuture.allOf(heads.toArray(CompletableFuture<?>[]::new))
-          .thenRun(
-              () ->
-                  watch.followGroups(
-                      heads.stream().map(CompletableFuture::join).toList(), this::getFeeds));
+          .thenRun(() -> watch.followGroups(heads.stream().map(CompletableFuture::join).toList()));
     } else {
-      watch.followGroups(cursor.positions(), this::getFeeds);
+      watch.followGroups(cursor.positions());
     }
     return watch.getResponse();
   }

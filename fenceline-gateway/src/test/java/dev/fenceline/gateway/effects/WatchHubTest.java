@@ -177,8 +177,9 @@ class WatchHubTest {
         "/events",
         request ->
             hub.openWatch(
-                Cursor.parseCursor(request.parseQuery().getText("cursor", "start"), List.of(0)),
-                new EffectFilter("", null)));
+                Cursor.parseCursor(request.parseQuery().getText("cursor", "start"), List.of(0), 1),
+                new EffectFilter("", null),
+                List::of));
     server =
         new HttpServer(
             serverLoop,

@@ -4,12 +4,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.limit.MessageLimits;
+import dev.fenceline.protocol.wire.GroupActivation;
+import dev.fenceline.protocol.wire.GroupAddition;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.protocol.wire.TerminalAddition;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Checks an untrusted membership change against the configuration that it extends. */
 final class ChangeValidator {
@@ -51,6 +56,8 @@ final class ChangeValidator {
       }
       case RESTORE_START -> checkGroup(change.getRestoreStart().getGroup());
       case RESTORE_RESUMPTION -> checkGroup(change.getRestoreResumption().getRestore().getGroup());
+      case GROUP_ADDITION -> checkGroupAddition(change.getGroupAddition());
+      case GROUP_ACTIVATION -> checkGroupActivation(change.getGroupActivation());
       case VERSION -> {}
       case KIND_NOT_SET -> checkCondition(false, "its kind is unknown to this release");
     }
@@ -88,8 +95,45 @@ final class ChangeValidator {
                 && !MembershipChanges.isTerminalSigned(config, terminal.getName())),
         "terminal " + Names.quote(terminal.getName()) + " exists");
     checkCondition(terminal.getGroupsCount() > 0, "the terminal has no group");
-    terminal.getGroupsList().forEach(this::checkGroup);
-    terminal.getZoneOverridesList().forEach(zone -> checkGroup(zone.getGroup()));
+    terminal.getGroupsList().forEach(this::checkActiveGroup);
+    terminal.getZoneOverridesList().forEach(zone -> checkActiveGroup(zone.getGroup()));
+  }
+
+  private void checkGroupAddition(GroupAddition addition) {
+    checkActiveGroup(config.groupCount() - 1);
+    checkCondition(
+        addition.getGroup() == config.groupCount()
+            && addition.getGroup() <= ClusterFileReader.MAX_INDEX,
+        "group=%d is not the next group, or exceeds %d"
+            .formatted(addition.getGroup(), ClusterFileReader.MAX_INDEX));
+    checkCondition(
+        addition.getReplicasCount() == Quorums.GROUP_SIZE,
+        "the group has %d replicas; expected %d"
+            .formatted(addition.getReplicasCount(), Quorums.GROUP_SIZE));
+    MemberChange shard = addition.getLedgerShard();
+    checkCondition(
+        !addition.hasLedgerShard()
+            || (Principal.decode(shard.getPrincipal()).role() == Principal.Role.CONSUMER
+                && shard.getEntry().getGroupsList().equals(List.of(addition.getGroup()))),
+        "the ledger shard is not a consumer of only the new group");
+    checkCondition(
+        Stream.concat(addition.getReplicasList().stream(), Stream.of(shard.getEntry()))
+            .noneMatch(entry -> config.log().isRetired(entry.getPublicKey())),
+        "a key of the new group is retired");
+  }
+
+  private void checkGroupActivation(GroupActivation activation) {
+    checkGroup(activation.getGroup());
+    checkCondition(
+        activation.getGroup() == config.getActiveGroupCount(),
+        "group=%d is already active".formatted(activation.getGroup()));
+  }
+
+  private void checkActiveGroup(int group) {
+    checkGroup(group);
+    checkCondition(
+        group < config.getActiveGroupCount(),
+        "the addition of group=%d is unfinished; run `fenceline group add` again".formatted(group));
   }
 
   private void checkGroup(int group) {

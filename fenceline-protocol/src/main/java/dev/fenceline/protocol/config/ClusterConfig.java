@@ -183,6 +183,28 @@ public record ClusterConfig(
     return log.getGeneration();
   }
 
+  /** Returns the number of groups that {@code cluster init} created. */
+  public int getOriginalGroupCount() {
+    return groupCount - log.getAddedGroupCount();
+  }
+
+  /** Returns the number of groups that can hold zones: all, or all but an unfinished addition. */
+  public int getActiveGroupCount() {
+    return getOriginalGroupCount() + log.getActivatedGroupCount();
+  }
+
+  /**
+   * Returns the modulus by which a commit timestamp is congruent to the group that issues it.
+   * Doubling only narrows a group's residue class, so the groups need not switch simultaneously.
+   */
+  public int getTimestampModulus() {
+    int modulus = getOriginalGroupCount();
+    while (modulus < groupCount) {
+      modulus *= 2;
+    }
+    return modulus;
+  }
+
   /** Returns the current key of {@code principal}, or no bytes if it is not a member. */
   public ByteString getPublicKey(Principal principal) {
     Member member = members.get(principal);
@@ -249,6 +271,11 @@ public record ClusterConfig(
         .forEach(terminal -> getShardMap().listUsedGroups(terminal).forEach(neighbors::set));
     neighbors.clear(group);
     return neighbors;
+  }
+
+  /** Returns whether {@code group} has had a zone, or has been the target of a move. */
+  public boolean isGroupUsed(int group) {
+    return streamTerminals(group).findAny().isPresent();
   }
 
   private Stream<String> streamTerminals(int group) {

@@ -2,6 +2,7 @@ package dev.fenceline.protocol.config;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.CertificateAuthority;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.Pem;
@@ -199,6 +200,11 @@ public final class ClusterDirectory {
 
   public Path getAuthorityKeyFile() {
     return getKeyDirectory().resolve("certificate-authority.pem");
+  }
+
+  public CertificateAuthority loadAuthority() {
+    return parseKeyFile(
+        getAuthorityKeyFile(), key -> new CertificateAuthority(config.certificateAuthority(), key));
   }
 
   public Path getSigningKeyFile(Principal principal) {

@@ -162,7 +162,9 @@ public final class GroupConfigs {
     }
     Map<String, ClusterConfig.Terminal> terminals = new HashMap<>(file.terminals());
     terminals.keySet().retainAll(new HashSet<>(applied.getTerminalsList()));
+    int groupCount = file.getOriginalGroupCount() + log.getAddedGroupCount();
     Map<Principal, ClusterConfig.Member> members = collectReplicas(file, applied.getGeneration());
+    members.keySet().removeIf(replica -> replica.group() >= groupCount);
     for (GroupConfig.Grants grants : applied.getGrantsList()) {
       Set<String> granted = new HashSet<>();
       BitSet.valueOf(grants.getTerminalBits().toByteArray()).stream()
@@ -177,7 +179,7 @@ public final class GroupConfigs {
     return new ClusterConfig(
         file.clusterId(),
         file.certificateAuthority(),
-        file.groupCount(),
+        groupCount,
         members,
         terminals,
         file.settings(),
@@ -211,15 +213,23 @@ public final class GroupConfigs {
       GroupConfig.FixedEntry entry = createTerminalEntry(file, name);
       entries.put(entry.getKey(), entry.getValue());
     }
+    int originalCount = file.getOriginalGroupCount();
+    entries.put("the group count", Integer.toString(originalCount));
+    entries.put("the digest of the replicas' keys", digestFirstKeys(file, 0, originalCount));
+    for (int group = originalCount; group < file.groupCount(); group++) {
+      entries.put(
+          "the digest of the keys of group " + group, digestFirstKeys(file, group, group + 1));
+    }
+    return entries;
+  }
+
+  private static String digestFirstKeys(ClusterConfig file, int firstGroup, int endGroup) {
     ByteString keys =
         ByteString.copyFrom(
             file.getPrincipals(Principal.Role.REPLICA).stream()
+                .filter(replica -> replica.group() >= firstGroup && replica.group() < endGroup)
                 .map(replica -> file.getReplicaKey(replica, 0))
                 .toList());
-    entries.put("the group count", Integer.toString(file.groupCount()));
-    entries.put(
-        "the digest of the replicas' keys",
-        Digests.formatHex(Digests.computeDigest(Digests.Domain.REPLICA_KEYS, keys)));
-    return entries;
+    return Digests.formatHex(Digests.computeDigest(Digests.Domain.REPLICA_KEYS, keys));
   }
 }

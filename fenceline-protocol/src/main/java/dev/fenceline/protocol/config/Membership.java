@@ -51,7 +51,8 @@ public final class Membership {
 
   /** Adopts an edited cluster file. An older file undoes no change. */
   public void replaceFile(ClusterConfig file) {
-    if (!file.clusterId().equals(config.clusterId()) || file.groupCount() != config.groupCount()) {
+    if (!file.clusterId().equals(config.clusterId())
+        || file.getOriginalGroupCount() != config.getOriginalGroupCount()) {
       throw new ConfigException("the cluster file has another cluster_id or group count");
     }
     ClusterConfig extended = MembershipChanges.applyChanges(file, config.log().listChangesAfter(0));

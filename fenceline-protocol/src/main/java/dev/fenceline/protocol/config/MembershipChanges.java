@@ -8,6 +8,7 @@ import dev.fenceline.protocol.config.ClusterConfig.Terminal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.GroupAddition;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MemberEntry;
 import dev.fenceline.protocol.wire.MembershipChange;
@@ -34,21 +35,25 @@ public final class MembershipChanges {
       ClusterConfig config, Principal principal, @Nullable Member member) {
     MemberChange.Builder change = MemberChange.newBuilder().setPrincipal(principal.encode());
     if (member != null) {
-      change
-          .getEntryBuilder()
-          .setPublicKey(member.publicKey())
-          .setHost(member.host())
-          .setSite(member.site())
-          .setPort(member.port())
-          .setMetricsPort(member.metricsPort())
-          .addAllTerminals(new TreeSet<>(member.grantedTerminals()))
-          .addAllGroups(member.consumedGroups());
+      change.setEntry(createEntry(member));
     }
     ByteString previousKey = config.getPublicKey(principal);
     if (!previousKey.equals(change.getEntry().getPublicKey())) {
       change.setRetiredPublicKey(previousKey);
     }
     return MembershipChange.newBuilder().setMember(change);
+  }
+
+  static MemberEntry createEntry(Member member) {
+    return MemberEntry.newBuilder()
+        .setPublicKey(member.publicKey())
+        .setHost(member.host())
+        .setSite(member.site())
+        .setPort(member.port())
+        .setMetricsPort(member.metricsPort())
+        .addAllTerminals(new TreeSet<>(member.grantedTerminals()))
+        .addAllGroups(member.consumedGroups())
+        .build();
   }
 
   /** Returns the change that records an accepted restore of {@code group}. */
@@ -105,12 +110,14 @@ public final class MembershipChanges {
         assignSite(change.getSite(), members);
       } else if (change.hasTerminal()) {
         addTerminal(change.getTerminal(), members, terminals);
+      } else if (change.hasGroupAddition()) {
+        addGroup(change.getGroupAddition(), members);
       }
     }
     return new ClusterConfig(
         config.clusterId(),
         config.certificateAuthority(),
-        config.groupCount(),
+        config.getOriginalGroupCount() + log.getAddedGroupCount(),
         Collections.unmodifiableMap(members),
         Collections.unmodifiableMap(terminals),
         config.settings(),
@@ -146,6 +153,8 @@ public final class MembershipChanges {
       case RECOVERY ->
           "sign the recovery plan " + Digests.formatHex(change.getRecovery().getPlanDigest());
       case VERSION -> "switch to protocol version " + change.getVersion().getProtocolVersion();
+      case GROUP_ADDITION -> "add group " + change.getGroupAddition().getGroup();
+      case GROUP_ACTIVATION -> "activate group " + change.getGroupActivation().getGroup();
       case KIND_NOT_SET -> "unknown";
     };
   }
@@ -220,6 +229,29 @@ public final class MembershipChanges {
             Set<String> grants = new LinkedHashSet<>(member.grantedTerminals());
             grants.add(addition.getName());
             return member.withAccess(grants, List.of());
+          });
+    }
+  }
+
+  private static void addGroup(GroupAddition addition, Map<Principal, Member> members) {
+    for (int index = 0; index < addition.getReplicasCount(); index++) {
+      applyMemberChange(
+          MemberChange.newBuilder()
+              .setPrincipal(Principal.ofReplica(addition.getGroup(), index).encode())
+              .setEntry(addition.getReplicas(index))
+              .build(),
+          members);
+    }
+    if (addition.hasLedgerShard()) {
+      applyMemberChange(addition.getLedgerShard(), members);
+    }
+    for (int index : addition.getConsumersList()) {
+      members.computeIfPresent(
+          Principal.ofConsumer(index),
+          (consumer, member) -> {
+            List<Integer> groups = new ArrayList<>(member.consumedGroups());
+            groups.add(addition.getGroup());
+            return member.withAccess(Set.of(), List.copyOf(groups));
           });
     }
   }

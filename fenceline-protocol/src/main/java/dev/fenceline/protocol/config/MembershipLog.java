@@ -7,6 +7,7 @@ import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.GroupActivation;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
@@ -39,6 +40,8 @@ public final class MembershipLog {
   private final Map<Integer, Long> startedEpochsByGroup = new HashMap<>();
   private final List<RecoveryRecord> recoveries = new ArrayList<>();
   private final BitSet excludedGroups = new BitSet();
+  private final Map<Integer, Long> timestampFloorsByGroup = new HashMap<>();
+  private int addedGroupCount;
   private int recoveryGeneration;
 
   private final ProtocolVersion initialVersion;
@@ -212,6 +215,20 @@ public final class MembershipLog {
     return excludedGroups.get(group);
   }
 
+  int getAddedGroupCount() {
+    return addedGroupCount;
+  }
+
+  /** Returns the number of added groups that have a {@code GroupActivation}. */
+  int getActivatedGroupCount() {
+    return timestampFloorsByGroup.size();
+  }
+
+  /** Returns the timestamp above which {@code group} commits: 0, unless it was added. */
+  public long getTimestampFloor(int group) {
+    return timestampFloorsByGroup.getOrDefault(group, 0L);
+  }
+
   /** Returns the first epoch of the group's current key set. */
   public long getKeyEpoch(int group) {
     KeyReplacement last = findLastReplacement(group);
@@ -274,6 +291,8 @@ public final class MembershipLog {
     log.recoveries.addAll(recoveries);
     log.excludedGroups.or(excludedGroups);
     log.recoveryGeneration = recoveryGeneration;
+    log.addedGroupCount = addedGroupCount;
+    log.timestampFloorsByGroup.putAll(timestampFloorsByGroup);
     appended.forEach(log::addChange);
     return log;
   }
@@ -307,6 +326,11 @@ public final class MembershipLog {
       recoveries.add(change.getRecovery());
       change.getRecovery().getExcludedGroupsList().forEach(excludedGroups::set);
       recoveryGeneration = change.getGeneration();
+    } else if (change.hasGroupAddition()) {
+      addedGroupCount++;
+    } else if (change.hasGroupActivation()) {
+      GroupActivation activation = change.getGroupActivation();
+      timestampFloorsByGroup.put(activation.getGroup(), activation.getTimestampFloor());
     } else if (change.hasVersion()) {
       raiseVersion(change.getVersion().getProtocolVersion());
     }

@@ -187,6 +187,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public long getTimestamp() {
+    return getDelegate().getTimestamp();
+  }
+
+  @Override
   public int getReservationCount() {
     return getDelegate().getReservationCount();
   }

@@ -115,6 +115,10 @@ final class StatusService {
       status.setHeldSequence(engine.getHeldSequence());
     }
     submitService.addLatencies(status);
+    ClusterConfig config = environment.config();
+    if (config.getActiveGroupCount() < config.groupCount()) {
+      status.setTimestamp(engine.getTimestamp());
+    }
     Restore pendingRestore = restoreStatus.findPendingRestore();
     if (pendingRestore != null) {
       status.setPendingRestore(pendingRestore);

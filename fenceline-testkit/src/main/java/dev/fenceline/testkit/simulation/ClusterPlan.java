@@ -140,7 +140,7 @@ public record ClusterPlan(
   }
 
   /** Simulated signatures use no keys, so a member's name stands for its key. */
-  private static void addMember(
+  static void addMember(
       Map<Principal, ClusterConfig.Member> members,
       Principal principal,
       Set<String> terminals,

@@ -13,7 +13,6 @@ import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.testkit.simulation.invariant.Violations;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -24,15 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class ConsumerNode extends Node {
   private static final long RETRY_INTERVAL_NANOS = 200_000_000;
 
-  private final Position[] positions;
+  private final Map<Integer, Position> positions = new TreeMap<>();
   private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
   private @Nullable EffectConsumer effects;
   private @Nullable Consumer<Delivery> restoreAwareHandler;
 
   ConsumerNode(SimulatedCluster cluster, Principal principal) {
     super(cluster, principal);
-    positions = new Position[cluster.getPlan().groupCount()];
-    Arrays.setAll(positions, Position::createStart);
   }
 
   /** Replaces the monitor's check of each delivery, and retries while a group is suspended. */
@@ -41,11 +38,11 @@ public final class ConsumerNode extends Node {
   }
 
   Position getPosition(int group) {
-    return positions[group];
+    return positions.computeIfAbsent(group, Position::createStart);
   }
 
   public long getSequence(int group) {
-    return positions[group].getSequence();
+    return getPosition(group).getSequence();
   }
 
   /** Returns the consumer of the last start. */
@@ -66,15 +63,13 @@ public final class ConsumerNode extends Node {
             fork -> cluster.recordAlarm(getPrincipal(), fork.evidence()),
             () -> {});
     effects = consumer;
-    for (int group = 0; group < positions.length; group++) {
-      subscribeToGroup(consumer, environment.scheduler(), group);
-    }
+    consumer.visitGroups(group -> subscribeToGroup(consumer, environment.scheduler(), group));
     return consumer.getStreams();
   }
 
   private void subscribeToGroup(EffectConsumer consumer, Scheduler scheduler, int group) {
     Subscription subscription =
-        consumer.subscribe(positions[group], delivery -> handleDelivery(consumer, delivery));
+        consumer.subscribe(getPosition(group), delivery -> handleDelivery(consumer, delivery));
     subscriptions.put(group, subscription);
     var _ =
         subscription
@@ -105,7 +100,7 @@ public final class ConsumerNode extends Node {
             .observeDelivery(getPrincipal(), sequence++, ((VerifiedBlock) block).block());
       }
     }
-    positions[group] = delivery.position();
+    positions.put(group, delivery.position());
     consumer.acknowledge(delivery.position());
   }
 

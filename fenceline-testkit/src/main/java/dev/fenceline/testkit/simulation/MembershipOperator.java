@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.GroupAdditions;
 import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
@@ -14,10 +15,12 @@ import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -51,6 +54,25 @@ public final class MembershipOperator {
     SignedChange signed = MembershipChanges.signChange(membership.getConfig(), keyring, change);
     cluster.getTrace().recordEvent(() -> "CHANGE " + MembershipChanges.describeChange(signed));
     membership.learnChange(signed, keyring);
+  }
+
+  /** Adds a group that the consumer streams, starts it, and completes after its activation. */
+  public CompletableFuture<Void> addGroup() {
+    ClusterConfig config = membership.getConfig();
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>();
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      ClusterPlan.addMember(
+          members, Principal.ofReplica(config.groupCount(), index), Set.of(), List.of());
+    }
+    submitChange(GroupAdditions.createAddition(config, members, List.of(0)));
+    cluster.startAddedGroup();
+    return repeatStep(
+        () -> {
+          Optional<MembershipChange.Builder> activation =
+              GroupAdditions.createActivation(membership.getConfig(), this::readStatuses);
+          activation.ifPresent(this::submitChange);
+          return activation.isPresent();
+        });
   }
 
   /** Returns the entry of {@code principal} with a new key. */
@@ -150,7 +172,7 @@ public final class MembershipOperator {
     pendingSteps.removeAll(
         List.copyOf(pendingSteps).stream().filter(BooleanSupplier::getAsBoolean).toList());
     List<SignedChange> changes = membership.getConfig().log().listChangesAfter(0);
-    for (int group = 0; group < cluster.getPlan().groupCount(); group++) {
+    for (int group = 0; group < membership.getConfig().groupCount(); group++) {
       ReplicaNode replica = cluster.getReplica(group, random.nextInt(Quorums.GROUP_SIZE));
       if (replica.isRunning() && replica.getLearnedGeneration() < changes.size()) {
         replica.getProcess().receiveChanges(changes);

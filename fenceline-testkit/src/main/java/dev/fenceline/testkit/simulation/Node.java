@@ -63,14 +63,16 @@ public abstract class Node {
   }
 
   /**
-   * A node whose key was replaced gets the operator's file with its new key. No other node does.
+   * A node that was added, or whose key was replaced, gets the operator's file with its new key. No
+   * other node does.
    */
   private Membership loadMembership() {
     var membership =
         new Membership(MembershipChanges.applyChanges(cluster.getConfig(), learnedChanges));
     membership.addListener(config -> learnedChanges = config.log().listChangesAfter(0));
     MembershipLog operatorLog = cluster.getMembership().getConfig().log();
-    if (operatorLog.isRetired(membership.getConfig().getPublicKey(principal))) {
+    if (!membership.getConfig().members().containsKey(principal)
+        || operatorLog.isRetired(membership.getConfig().getPublicKey(principal))) {
       membership.restoreChanges(operatorLog.listChangesAfter(0));
     }
     return membership;

@@ -86,6 +86,17 @@ public final class SimulatedCluster {
     runFor(Duration.ZERO);
   }
 
+  /** Starts the replicas of the last group. */
+  void startAddedGroup() {
+    List<Principal> added =
+        IntStream.range(0, Quorums.GROUP_SIZE)
+            .mapToObj(index -> Principal.ofReplica(membership.getConfig().groupCount() - 1, index))
+            .toList();
+    network.addHosts(added);
+    added.forEach(principal -> replicas.put(principal, new ReplicaNode(this, principal)));
+    added.forEach(principal -> getReplica(principal).start());
+  }
+
   /** Tests script other principals without a node, so those have the operator's version. */
   private ProtocolVersion getSenderVersion(Principal sender) {
     ReplicaNode replica = replicas.get(sender);
@@ -281,7 +292,7 @@ public final class SimulatedCluster {
 
   /** Describes what keeps the honest replicas and the consumer from one settled state, or null. */
   public @Nullable String findUnsettledNode() {
-    for (int group = 0; group < plan.groupCount(); group++) {
+    for (int group = 0; group < membership.getConfig().groupCount(); group++) {
       long headSequence = monitor.getState().getChain(group).size();
       String replica = findUnsettledReplica(group, headSequence);
       if (replica != null) {

@@ -15,9 +15,10 @@ import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.GroupFence;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ final class Attempts {
   private final GroupSessions sessions;
   private final ClientOptions.FallbackPolicy fallbackPolicy;
   private final RecentLeases recentLeases;
-  private final TimestampWindow[] windowsByHomeGroup;
+  private final Map<Integer, TimestampWindow> windowsByHomeGroup = new HashMap<>();
 
   Attempts(
       Environment environment,
@@ -50,8 +51,6 @@ final class Attempts {
     this.recentLeases =
         new RecentLeases(
             Timing.toNanos(environment.config().getSetting(Setting.PROVISIONAL_TTL_MS)));
-    this.windowsByHomeGroup = new TimestampWindow[environment.config().groupCount()];
-    Arrays.setAll(windowsByHomeGroup, group -> new TimestampWindow());
   }
 
   long getNowNanos() {
@@ -89,7 +88,8 @@ final class Attempts {
 
   AttemptRun createAttempt(LiveDecision decision, CandidateSelector selection, Terms terms) {
     long lifetimeMs = Timing.computeLifetimeMs(environment.config(), decision.expiredAttemptCount);
-    TimestampWindow window = windowsByHomeGroup[decision.homeGroup];
+    TimestampWindow window =
+        windowsByHomeGroup.computeIfAbsent(decision.homeGroup, group -> new TimestampWindow());
     Attempt.Builder builder =
         Attempt.newBuilder()
             .setDecision(decision.key)
@@ -154,7 +154,7 @@ final class Attempts {
 
   /** With one group, a stale hint costs no round unless the fallback fails too. */
   void recordWinner(EncodedBranch winner) {
-    if (windowsByHomeGroup.length > 1) {
+    if (environment.config().groupCount() > 1) {
       long nowNanos = environment.scheduler().getMonotonicNanos();
       winner.parts.forEach(part -> recentLeases.recordCommit(part.bytes, nowNanos));
     }

@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.Frame;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,10 @@ public final class GroupSessions implements Endpoint {
   private final GroupOutages outages;
   private final Consumer<Fork> forkListener;
   private final BatchAuthenticator authenticator;
-  private final AdmissionWindow[] admissionWindows;
-  private final @Nullable GroupSession[] sessionsByGroup;
+  private final Map<Integer, AdmissionWindow> admissionWindows = new ConcurrentHashMap<>();
   private final AtomicLong lastMessageId;
   private final RelayPolicy relayPolicy;
+  private @Nullable GroupSession[] sessionsByGroup = new GroupSession[0];
   private boolean isClosed;
 
   public GroupSessions(
@@ -49,15 +50,15 @@ public final class GroupSessions implements Endpoint {
             environment.config().getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000,
             ticker::getLagNanos);
     this.relayPolicy = new RelayPolicy(environment.scheduler(), batcher);
-    this.sessionsByGroup = new GroupSession[environment.config().groupCount()];
-    this.admissionWindows = new AdmissionWindow[sessionsByGroup.length];
-    Arrays.setAll(admissionWindows, group -> new AdmissionWindow());
     this.lastMessageId = new AtomicLong(environment.random().nextLong() >>> 2);
     this.authenticator = new BatchAuthenticator(environment, this::createMessageId, this::onFork);
   }
 
   /** Returns the session of {@code group}, and connects to it on first use. */
   public GroupSession getSession(int group) {
+    if (group >= sessionsByGroup.length) {
+      sessionsByGroup = Arrays.copyOf(sessionsByGroup, environment.config().groupCount());
+    }
     GroupSession session = sessionsByGroup[group];
     if (session == null) {
       session =
@@ -67,7 +68,7 @@ public final class GroupSessions implements Endpoint {
               ticker,
               batcher,
               authenticator,
-              admissionWindows[group],
+              getAdmissionWindow(group),
               relayPolicy);
       sessionsByGroup[group] = session;
     }
@@ -81,7 +82,7 @@ public final class GroupSessions implements Endpoint {
 
   /** Counts a new decision or read against a group, or refuses it. Any thread may call this. */
   public void admitCall(int group) {
-    if (!admissionWindows[group].tryAdmit()) {
+    if (!getAdmissionWindow(group).tryAdmit()) {
       throw new FencelineException(
           FencelineException.Code.RESOURCE_EXHAUSTED,
           outages.appendOutages(
@@ -144,7 +145,15 @@ public final class GroupSessions implements Endpoint {
   }
 
   private @Nullable GroupSession findSession(Principal peer) {
-    return isClosed || peer.role() != Principal.Role.REPLICA ? null : sessionsByGroup[peer.group()];
+    return isClosed
+            || peer.role() != Principal.Role.REPLICA
+            || peer.group() >= sessionsByGroup.length
+        ? null
+        : sessionsByGroup[peer.group()];
+  }
+
+  private AdmissionWindow getAdmissionWindow(int group) {
+    return admissionWindows.computeIfAbsent(group, unused -> new AdmissionWindow());
   }
 
   private void visitSessions(Consumer<GroupSession> visitor) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
@@ -82,7 +83,12 @@ public final class CommittedState {
     this.membership = membership;
     this.violations = violations;
     this.requests = requests;
-    for (int group = 0; group < membership.getConfig().groupCount(); group++) {
+    addChains(membership.getConfig());
+    membership.addListener(this::addChains);
+  }
+
+  private void addChains(ClusterConfig config) {
+    while (chains.size() < config.groupCount()) {
       chains.add(new ArrayList<>());
     }
   }

@@ -51,6 +51,9 @@ public final class Monitor {
     readSnapshots = new SnapshotMonitor(state, violations, clients);
     votes = new VoteMonitor(violations, liars, logs);
     reasons = new ReasonMonitor(violations, config.groupCount(), config.getProtocolVersion());
+    membership.addListener(
+        changed -> reasons.addGroups(changed.groupCount(), changed.getProtocolVersion()));
+    membership.addListener(requests::setConfig);
   }
 
   public Violations getViolations() {

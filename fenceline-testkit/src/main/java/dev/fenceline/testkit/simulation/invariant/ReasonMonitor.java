@@ -11,10 +11,10 @@ import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Checks that the results of protocol version 4 have complete reasons and no free text. */
 final class ReasonMonitor {
@@ -31,15 +31,19 @@ final class ReasonMonitor {
   }
 
   private final Violations violations;
-  private final List<GroupResults> groups;
+  private final List<GroupResults> groups = new ArrayList<>();
 
   /** Attempts that a group may have released under version 3. Later results repeat that release. */
   private final Set<ByteString> earlierAttemptIds = new HashSet<>();
 
   ReasonMonitor(Violations violations, int groupCount, ProtocolVersion initialVersion) {
     this.violations = violations;
-    groups = Stream.generate(GroupResults::new).limit(groupCount).toList();
-    for (int group = 0; group < groupCount; group++) {
+    addGroups(groupCount, initialVersion);
+  }
+
+  void addGroups(int groupCount, ProtocolVersion initialVersion) {
+    for (int group = groups.size(); group < groupCount; group++) {
+      groups.add(new GroupResults());
       observeRules(group, 0, initialVersion.getRules());
     }
   }

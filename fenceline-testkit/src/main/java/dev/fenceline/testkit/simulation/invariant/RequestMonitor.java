@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestMonitor implements SimulatedNetwork.FrameFilter {
   private record Caller(DecisionKey decision, int coordinator) {}
 
-  private final ClusterConfig config;
+  private ClusterConfig config;
   private final Map<ByteString, ParsedAttempt> attempts = new HashMap<>();
   private final Map<Caller, List<ByteString>> attemptIds = new HashMap<>();
   private final Map<ByteString, ByteString> parts = new HashMap<>();
@@ -41,6 +41,12 @@ final class RequestMonitor implements SimulatedNetwork.FrameFilter {
   RequestMonitor(ClusterConfig config) {
     // The cluster may switch during the run, and the latest version has every field.
     this.config = config.withInitialProtocolVersion(ProtocolVersion.LATEST);
+  }
+
+  void setConfig(ClusterConfig changed) {
+    if (changed.getProtocolVersion() == ProtocolVersion.LATEST) {
+      config = changed;
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,9 +30,9 @@ public final class SimulatedNetwork {
   private final List<FrameFilter> filters = new ArrayList<>();
 
   /** By source and destination: the number of partitions that block the link. */
-  private final int[][] blockCounts;
+  private int[][] blockCounts = new int[0][];
 
-  private final long[][] extraDelayNanos;
+  private long[][] extraDelayNanos = new long[0][];
   private Frame lastSentFrame = Frame.getDefaultInstance();
   private Frame lastCopy = Frame.getDefaultInstance();
 
@@ -45,9 +46,21 @@ public final class SimulatedNetwork {
     this.profile = profile;
     this.random = random;
     this.trace = trace;
+    addHosts(principals);
+  }
+
+  public void addHosts(Collection<Principal> principals) {
     principals.forEach(principal -> hosts.put(principal, new Host(principal, hosts.size())));
-    blockCounts = new int[hosts.size()][hosts.size()];
-    extraDelayNanos = new long[hosts.size()][hosts.size()];
+    int count = hosts.size();
+    int earlierCount = blockCounts.length;
+    blockCounts = Arrays.copyOf(blockCounts, count);
+    extraDelayNanos = Arrays.copyOf(extraDelayNanos, count);
+    for (int index = 0; index < count; index++) {
+      boolean isNew = index >= earlierCount;
+      blockCounts[index] = isNew ? new int[count] : Arrays.copyOf(blockCounts[index], count);
+      extraDelayNanos[index] =
+          isNew ? new long[count] : Arrays.copyOf(extraDelayNanos[index], count);
+    }
   }
 
   public Host getHost(Principal principal) {
