@@ -263,6 +263,11 @@ public final class LedgerDirectory {
     return ledger;
   }
 
+  /** Returns whether the shard has data of {@code group}, intact or not. */
+  public boolean hasJournal(int group) {
+    return Files.exists(getGroupDirectory(group));
+  }
+
   private Path getGroupDirectory(int group) {
     return root.resolve("group-" + group);
   }

@@ -59,6 +59,12 @@ public final class ReplicaProbe implements Endpoint {
             environment.scheduler()::execute);
   }
 
+  /** Completes with whether the replica claims to have pruned its first block. */
+  public CompletableFuture<Boolean> readIsPruned(Principal replica) {
+    return readPage(replica, 1)
+        .thenApply(reply -> reply.filter(page -> page.getPrunedSequence() != 0).isPresent());
+  }
+
   /** Completes with nothing if the replica is silent, or sends an invalid fragment. */
   CompletableFuture<Optional<StreamPage>> readPage(Principal replica, long fromSequence) {
     return readPage(replica, fromSequence, new FragmentAssembler());

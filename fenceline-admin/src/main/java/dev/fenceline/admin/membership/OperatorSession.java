@@ -130,6 +130,24 @@ public final class OperatorSession implements AutoCloseable {
     }
   }
 
+  /**
+   * Like {@link #fetchChanges} with the lock. If no group has 5 replicas that answer, as before a
+   * restore, it adopts the changes of the remaining ones, and the session signs without the lock.
+   */
+  public void fetchAvailableChanges() throws IOException, InterruptedException {
+    if (readQuorumStatuses(StatusRequest.getDefaultInstance()).isEmpty()) {
+      directory = directory.withConfig(node.getEnvironment().config());
+      directory.saveClusterFile();
+    } else {
+      fetchChanges(true);
+    }
+  }
+
+  /** Returns once each replica that answers has received all changes. */
+  public void flushChanges() {
+    var _ = readQuorumStatuses(StatusRequest.getDefaultInstance());
+  }
+
   private List<Map<Integer, ReplicaStatus>> waitForQuorumStatuses(StatusRequest request)
       throws IOException, InterruptedException {
     return waitUntil(

@@ -1,24 +1,33 @@
 package dev.fenceline.cli.cluster;
 
+import dev.fenceline.admin.membership.KeyRotation;
+import dev.fenceline.admin.membership.OperatorSession;
+import dev.fenceline.admin.receipt.ReceiptDownload;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ClusterFileReader;
+import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.MemberSecrets;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.ReplacementSteps;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,9 +37,11 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "replace-host",
-    description = "Move a dead host's members to a new host, and write its bundle with no data.")
+    sortOptions = false,
+    description =
+        "Move a dead host's members to a new host with new keys, write its bundle, and wait until they are ready. Repeat it to continue after an interruption.")
 final class ReplaceHostCommand implements Callable<Integer> {
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final int CONNECT_TIMEOUT_MS = 3_000;
 
   @Spec CommandSpec spec;
   @Mixin DirectoryOption directoryOption;
@@ -45,124 +56,303 @@ final class ReplaceHostCommand implements Callable<Integer> {
       description = "Its replacement, which may have the same name.")
   String newHost;
 
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description = "The site of the new host. Default: that of the old one.")
+  @Nullable String site;
+
+  @Option(
+      names = "--ignore-site-rule",
+      description = "Use that site although a group then cannot lose it.")
+  boolean ignoresSiteRule;
+
+  @Option(
+      names = "--discard-data",
+      description = "Replace a host that still answers, because it is compromised.")
+  boolean discardsData;
+
+  @Option(
+      names = "--accept-receipt-gap",
+      description =
+          "Expire a key set although some of its receipts were pruned or lost before they were saved. Certificates before the gap stop verifying.")
+  boolean acceptsReceiptGap;
+
+  @Option(
+      names = "--keep-keys",
+      description =
+          "Change only the addresses, and wait for nothing, as for a group that needs a restore. The old host must stay off.")
+  boolean keepsKeys;
+
+  @Option(
+      names = "--no-wait",
+      description = "Exit once the changes are signed and the bundle is written.")
+  boolean skipsWait;
+
+  @Option(
+      names = "--wait-seconds",
+      paramLabel = "S",
+      description = "Exit with 1 if the members are not ready by then. Default: no limit.")
+  @Nullable Long waitSeconds;
+
+  @Option(
+      names = "--timeout-ms",
+      paramLabel = "MS",
+      description = "For each step before that wait. Default: ${DEFAULT-VALUE}.")
+  long timeoutMs = 60_000;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.open();
-    try (var _ = directory.acquireMembershipLock()) {
-      replaceHost(directory.reloadFiles());
+    checkArguments(directory);
+    HostReplacement replacement;
+    // A rebuild can take hours, so the session's locks end before it.
+    try (var session =
+        new OperatorSession(directory, Principal.OPERATOR, getTimeout(), getTimeout())) {
+      replacement = moveMembers(session);
+      directory = session.getDirectory();
     }
+    if (!keepsKeys) {
+      for (Principal replica : replacement.listReplicas()) {
+        printLine(
+            ReceiptDownload.saveReceipts(
+                directory, Principal.OPERATOR, replica.group(), getTimeout()));
+      }
+    }
+    if (!keepsKeys && !skipsWait) {
+      waitUntilReady(directory, replacement);
+    }
+    replacement.deleteFrom(directory);
     return 0;
   }
 
-  private void replaceHost(ClusterDirectory directory) throws IOException {
-    Path bundleRoot = ClusterDirectory.getBundleRoot(directory.getRoot());
-    List<Principal> movedMembers = findMovedMembers(directory, bundleRoot);
-    // Another copy of the directory may have replaced a key, which leaves the retired one here.
-    movedMembers.forEach(directory::loadKeyring);
-    checkHistories(directory, movedMembers);
-    ClusterConfig config = directory.getConfig().moveMembers(movedMembers, newHost);
-    // A bundle's data directories claim that their replicas never voted, so they stay behind. The
-    // new host has a bundle too if it once had members.
-    Path retiredBundle = Files.createTempDirectory(directory.getRoot(), "retired-");
-    List<String> retiredHosts = new ArrayList<>(List.of(newHost));
-    movedMembers.forEach(moved -> retiredHosts.add(directory.getConfig().getMember(moved).host()));
-    for (String host : retiredHosts) {
-      if (Files.exists(bundleRoot.resolve(host))) {
-        Files.move(bundleRoot.resolve(host), retiredBundle.resolve(host));
-      }
-    }
-    ClusterDirectory bundle = ClusterDirectory.ofConfig(bundleRoot.resolve(newHost), config);
-    directory.copyKeys(bundle, movedMembers);
-    for (String host : ClusterInitializer.groupByHost(config).keySet()) {
-      if (Files.isDirectory(bundleRoot.resolve(host))) {
-        ClusterDirectory.ofConfig(bundleRoot.resolve(host), config).saveClusterFile();
-      }
-    }
-    directory.withConfig(config).saveClusterFile();
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "Moved %s. Copy %s to %s and start it there. Copy %s to every other host; running processes reload it.%n",
-            movedMembers, bundle.getRoot(), newHost, directory.getClusterFile());
-    movedMembers.stream()
-        .filter(config.listLedgerShards()::contains)
-        .forEach(shard -> printShardRecovery(config, shard));
-  }
-
-  private void printShardRecovery(ClusterConfig config, Principal shard) {
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "%s has lost its journals, and does not start without them. Before the start, run there: `fenceline external recover --directory D --index %d --group %s --commands skip`. If a group has pruned blocks, use `external copy-state` instead.%n",
-            shard,
-            shard.index(),
-            config.getMember(shard).consumedGroups().stream()
-                .map(String::valueOf)
-                .collect(Collectors.joining(",")));
-  }
-
-  /** A host that is only stopped may hold a history that its group has not finished copying. */
-  private static void checkHistories(ClusterDirectory directory, List<Principal> movedMembers) {
-    try (var monitor = new ClusterMonitor(directory)) {
-      List<Principal> peers =
-          monitor.listReplicas().stream()
-              .filter(
-                  peer -> movedMembers.stream().anyMatch(moved -> moved.isReplicaOf(peer.group())))
-              .toList();
-      List<ReplicaReport> reports = monitor.readReports(peers, STATUS_TIMEOUT);
-      for (Principal moved : movedMembers) {
-        Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
-        reports.stream()
-            .filter(report -> moved.isReplicaOf(report.replica().group()))
-            .forEach(
-                report ->
-                    report
-                        .status()
-                        .ifPresent(status -> statuses.put(report.replica().index(), status)));
-        ReplacementSteps.checkHistories(moved, statuses);
-      }
-    }
-  }
-
-  private List<Principal> findMovedMembers(ClusterDirectory directory, Path bundleRoot) {
+  private void checkArguments(ClusterDirectory directory) {
     try {
-      HostList.normalizeHost(newHost);
+      HostNames.checkHost(newHost);
+      ClusterFileReader.checkHost(oldHost);
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     }
-    if (!Files.isDirectory(bundleRoot)) {
-      throw new ParameterException(
-          spec.commandLine(),
-          directory.getRoot() + " is not the directory that `cluster init --hosts` wrote");
+    checkUsage(
+        timeoutMs > 0 && (waitSeconds == null || waitSeconds >= 0),
+        "--timeout-ms must be positive, and --wait-seconds at least 0");
+    checkUsage(
+        Files.isDirectory(ClusterDirectory.getBundleRoot(directory.getRoot())),
+        directory.getRoot() + " is not the directory that `cluster init --hosts` wrote");
+  }
+
+  private HostReplacement moveMembers(OperatorSession session)
+      throws IOException, InterruptedException {
+    if (keepsKeys) {
+      session.fetchAvailableChanges();
+    } else {
+      session.fetchChanges(true);
     }
-    Map<String, List<Principal>> hosts = ClusterInitializer.groupByHost(directory.getConfig());
-    List<Principal> members =
-        hosts.entrySet().stream()
-            .filter(entry -> HostNames.isSameHost(entry.getKey(), oldHost))
-            .flatMap(entry -> entry.getValue().stream())
-            .toList();
-    if (members.isEmpty()) {
-      throw new ParameterException(
-          spec.commandLine(), "no member has the host " + Names.quote(oldHost));
+    Optional<HostReplacement> unfinished =
+        HostReplacement.findUnfinished(session.getDirectory(), oldHost);
+    unfinished.ifPresent(replacement -> checkContinuation(session.getDirectory(), replacement));
+    HostReplacement replacement =
+        unfinished.orElseGet(() -> createReplacement(session.getConfig()));
+    List<Principal> unmoved = replacement.listUnmovedMembers(session.getConfig());
+    checkMembers(session, replacement, unfinished.isPresent() ? unmoved : replacement.members());
+    if (unfinished.isEmpty()) {
+      replacement.retireBundles(session.getDirectory());
+      replacement.saveTo(session.getDirectory());
     }
-    for (String host : hosts.keySet()) {
-      if (!HostNames.isSameHost(host, oldHost) && HostNames.isSameHost(host, newHost)) {
-        throw new ParameterException(
-            spec.commandLine(), newHost + " already has members: " + hosts.get(host));
+    for (Principal member : unmoved) {
+      signMove(session, replacement, member);
+    }
+    // The pin needs a commit, and with 2 faulty members the quorum needs the new key.
+    printLine(
+        "Install the bundle now: copy %s/ to %s:/etc/fenceline/, and run deploy/install-host or `fenceline cluster start` there."
+            .formatted(replacement.writeBundle(session.getDirectory()), replacement.newHost()));
+    if (!keepsKeys) {
+      for (Principal replica : replacement.listReplicas()) {
+        signMissingPin(session, replica);
       }
+      ClusterConfig config = session.getConfig();
+      session.waitUntilApplied(group -> replacement.involvesGroup(config, group));
     }
+    session.flushChanges();
+    return replacement;
+  }
+
+  private void checkContinuation(ClusterDirectory directory, HostReplacement unfinished) {
+    checkUsage(
+        HostNames.isSameHost(unfinished.newHost(), newHost)
+            && unfinished.keepsKeys() == keepsKeys
+            && (site == null || site.equalsIgnoreCase(unfinished.site())),
+        "an unfinished command is replacing %s by %s with other options. Repeat that command, or delete %s and replace each host that still has members"
+            .formatted(oldHost, unfinished.newHost(), HostReplacement.getFile(directory, oldHost)));
+    printLine("Continuing the replacement of %s by %s.".formatted(oldHost, newHost));
+  }
+
+  private HostReplacement createReplacement(ClusterConfig config) {
+    List<Principal> members = HostReplacement.listMembers(config, oldHost);
+    List<Principal> occupants = HostReplacement.listMembers(config, newHost);
+    checkUsage(!members.isEmpty(), "no member has the host " + Names.quote(oldHost));
+    checkUsage(
+        occupants.isEmpty() || occupants.equals(members),
+        newHost + " already has members: " + occupants);
     // The cluster file's own check compares ports only within one spelling.
     List<Integer> ports =
         members.stream()
-            .map(directory.getConfig()::getMember)
+            .map(config::getMember)
             .flatMap(member -> Stream.of(member.port(), member.metricsPort()))
             .filter(port -> port != 0)
             .toList();
-    if (Set.copyOf(ports).size() < ports.size()) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "two of " + members + " have the same port; change one with `member edit`");
+    checkUsage(
+        Set.copyOf(ports).size() == ports.size(),
+        "two of " + members + " have the same port; change one with `member edit`");
+    String newSite =
+        site == null ? config.getMember(members.getFirst()).site() : Sites.parseSite(config, site);
+    if (!ignoresSiteRule) {
+      members.forEach(member -> Sites.checkMove(config, member, newSite));
     }
-    return members;
+    return new HostReplacement(
+        oldHost, newHost, newSite, keepsKeys, config.getGeneration(), members);
+  }
+
+  /** Checks all of {@code members} first, so that a refusal leaves the host unchanged. */
+  private void checkMembers(
+      OperatorSession session, HostReplacement replacement, List<Principal> members)
+      throws IOException, InterruptedException {
+    boolean hasReceiptGap = false;
+    for (Principal member : members) {
+      if (keepsKeys) {
+        session.getDirectory().loadKeyring(member);
+      }
+      if (member.role() == Principal.Role.REPLICA) {
+        hasReceiptGap |= checkReplica(session, replacement, member);
+      } else if (session.getConfig().listLedgerShards().contains(member)) {
+        checkStopped(member, isListening(session.getConfig().getMember(member)));
+      }
+    }
+    checkUsage(
+        hasReceiptGap == acceptsReceiptGap || members.size() < replacement.members().size(),
+        "every receipt that this replacement needs is saved; repeat it without --accept-receipt-gap");
+  }
+
+  /**
+   * Returns whether the new key of {@code replica} expires a key set with a gap in its receipts.
+   */
+  private boolean checkReplica(
+      OperatorSession session, HostReplacement replacement, Principal replica)
+      throws IOException, InterruptedException {
+    Map<Integer, ReplicaStatus> statuses = session.readStatuses(replica.group()).join();
+    ReplacementSteps.checkHistories(replica, statuses);
+    checkStopped(replica, statuses.containsKey(replica.index()));
+    if (keepsKeys) {
+      return false;
+    }
+    checkUsage(
+        replacement.listReplicas().stream()
+                .filter(other -> other.isReplicaOf(replica.group()))
+                .count()
+            == 1,
+        "%s has several replicas of group=%d; move each with `member rotate --host`"
+            .formatted(oldHost, replica.group()));
+    if (statuses.size() < Quorums.QUORUM) {
+      throw new ConfigException(
+          "only %d replicas of group=%d answer, and a new key needs %d. Start the others. If they are lost too, pass --keep-keys and restore the group"
+              .formatted(statuses.size(), replica.group(), Quorums.QUORUM));
+    }
+    session.ignoreReplica(replica);
+    KeyRotation.checkNotForked(session, replica.group());
+    // An interrupted command may have moved the replica to a host that has died in turn.
+    signMissingPin(session, replica);
+    createRotation(
+        session,
+        replacement,
+        replica,
+        KeyRotation.generateSecrets(session.getDirectory(), replica));
+    return KeyRotation.saveExpiringReceipts(
+        session.getDirectory(), replica, getTimeout(), acceptsReceiptGap);
+  }
+
+  private void checkStopped(Principal member, boolean isRunning) {
+    if (isRunning && (keepsKeys || !discardsData)) {
+      throw new ConfigException(
+          "%s is running on %s. Stop it, copy its data directory to the new host, and run this command again. If the host is compromised, pass --discard-data, without --keep-keys"
+              .formatted(member, oldHost));
+    }
+  }
+
+  private static boolean isListening(ClusterConfig.Member member) {
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(member.host(), member.port()), CONNECT_TIMEOUT_MS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void signMove(OperatorSession session, HostReplacement replacement, Principal member)
+      throws IOException {
+    ClusterConfig config = session.getConfig();
+    ClusterConfig.Member entry = replacement.createEntry(config, member);
+    if (keepsKeys) {
+      session.publishChange(MembershipChanges.createMemberChange(config, member, entry), null);
+    } else {
+      session.ignoreReplica(member);
+      MemberSecrets secrets = KeyRotation.generateSecrets(session.getDirectory(), member);
+      session.publishChange(createRotation(session, replacement, member, secrets), secrets);
+    }
+    printLine(
+        "Generation %d: moved %s to %s%s%s."
+            .formatted(
+                session.getConfig().getGeneration(),
+                member,
+                entry.host(),
+                entry.site().equals(Sites.UNKNOWN) ? "" : " in site " + entry.site(),
+                keepsKeys ? "" : ", with new keys"));
+  }
+
+  private static MembershipChange.Builder createRotation(
+      OperatorSession session, HostReplacement replacement, Principal member, MemberSecrets secrets)
+      throws IOException {
+    return KeyRotation.createChange(
+        session,
+        member,
+        replacement.createEntry(session.getConfig(), member).withPublicKey(secrets.getPublicKey()));
+  }
+
+  private static void signMissingPin(OperatorSession session, Principal replica)
+      throws IOException, InterruptedException {
+    if (KeyRotation.lacksPin(session.getConfig(), replica)) {
+      session.ignoreReplica(replica);
+      KeyRotation.pinReceipt(session, replica);
+    }
+  }
+
+  private void waitUntilReady(ClusterDirectory directory, HostReplacement replacement)
+      throws IOException, InterruptedException {
+    for (Principal member : replacement.members()) {
+      if (directory.getConfig().getMember(member).port() == 0) {
+        printLine(
+            "%s has no process of its own: start your program with the new bundle."
+                .formatted(member));
+      }
+    }
+    try (var monitor = new RebuildMonitor(directory, replacement)) {
+      monitor.waitUntilReady(
+          spec.commandLine().getOut(),
+          waitSeconds == null ? null : Duration.ofSeconds(waitSeconds));
+    }
+    printLine("%s has replaced %s.".formatted(newHost, oldHost));
+  }
+
+  private Duration getTimeout() {
+    return Duration.ofMillis(timeoutMs);
+  }
+
+  private void printLine(String line) {
+    spec.commandLine().getOut().println(line);
+  }
+
+  private void checkUsage(boolean isValid, String problem) {
+    if (!isValid) {
+      throw new ParameterException(spec.commandLine(), problem);
+    }
   }
 }

@@ -52,6 +52,7 @@ public final class LedgerCommand implements Callable<Integer> {
     } catch (IllegalArgumentException exception) {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     }
+    ReplacedShard.recoverIfMarked(directory, Principal.ofConsumer(index));
     ProcessFile.acquire(directory, Principal.ofConsumer(index));
     var options = new GroupLedger.Options(Duration.ofSeconds(retentionSeconds));
     try (LedgerService service = LedgerService.start(directory, index, options)) {

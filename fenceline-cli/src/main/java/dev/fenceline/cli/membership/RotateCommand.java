@@ -1,27 +1,18 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.admin.membership.KeyRotation;
 import dev.fenceline.admin.membership.OperatorSession;
-import dev.fenceline.admin.receipt.ExpiringReceipts;
-import dev.fenceline.admin.receipt.LostReceipts;
 import dev.fenceline.admin.receipt.ReceiptDownload;
 import dev.fenceline.cli.Failures;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
-import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.config.MemberSecrets;
-import dev.fenceline.protocol.config.MembershipChanges;
-import dev.fenceline.protocol.config.ReplacementSteps;
-import dev.fenceline.protocol.evidence.EvidenceFiles;
-import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.wire.MembershipChange;
-import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,16 +51,15 @@ final class RotateCommand extends MemberChangeCommand {
         writeBundle(session.getDirectory());
       }
     } else {
-      KeyReplacement last = session.getConfig().log().findLastReplacement(principal.group());
       session.ignoreReplica(principal);
-      checkNotForked(session, principal.group());
-      if (last == null || last.pin() != null || !last.replica().equals(principal)) {
+      KeyRotation.checkNotForked(session, principal.group());
+      if (!KeyRotation.lacksPin(session.getConfig(), principal)) {
         saveExpiringReceipts(session.getDirectory(), principal);
         replaceKey(session, principal);
       } else if (!session.getDirectory().hasKeys(principal)) {
         lacksNewKeys = true;
         printLine("Signing only the pin of the interrupted replacement, whose keys are not here.");
-        pinReceipt(session, principal);
+        KeyRotation.pinReceipt(session, principal);
         return;
       } else {
         printLine(
@@ -86,7 +76,7 @@ final class RotateCommand extends MemberChangeCommand {
             "Waiting for the pin. If that takes over 5 s, start %s with the new keys now."
                 .formatted(principal));
       }
-      pinReceipt(session, principal);
+      KeyRotation.pinReceipt(session, principal);
       bundle.withConfig(session.getConfig()).saveBundleFiles(principal);
     }
   }
@@ -122,17 +112,10 @@ final class RotateCommand extends MemberChangeCommand {
   /** {@code --accept-receipt-gap} covers only receipts that the replicas no longer have. */
   private void saveExpiringReceipts(ClusterDirectory directory, Principal replica)
       throws IOException, InterruptedException {
-    try {
-      ExpiringReceipts.saveRequiredReceipts(directory, replica, getTimeout());
-      ExpiringReceipts.checkLostReceipts(directory, replica);
-    } catch (ExpiringReceipts.ReceiptGapException exception) {
-      if (acceptsReceiptGap) {
-        return;
-      }
-      throw exception;
-    }
+    boolean hasGap =
+        KeyRotation.saveExpiringReceipts(directory, replica, getTimeout(), acceptsReceiptGap);
     checkUsage(
-        !acceptsReceiptGap,
+        hasGap == acceptsReceiptGap,
         "every receipt that this replacement needs is saved; repeat it without --accept-receipt-gap");
   }
 
@@ -144,22 +127,7 @@ final class RotateCommand extends MemberChangeCommand {
         address
             .applyTo(config, principal, config.getMember(principal))
             .withPublicKey(secrets.getPublicKey());
-    MembershipChange.Builder change =
-        principal.role() == Principal.Role.REPLICA
-            ? ReplacementSteps.createReplacement(
-                config,
-                principal,
-                member,
-                session.readStatuses(principal.group()).join(),
-                System.currentTimeMillis())
-            : MembershipChanges.createMemberChange(config, principal, member);
-    if (principal.role() == Principal.Role.REPLICA) {
-      change
-          .getMemberBuilder()
-          .setLostReceiptsDigest(
-              LostReceipts.publishRecord(session.getDirectory().getRoot(), principal.group()));
-    }
-    session.checkChange(change);
+    MembershipChange.Builder change = KeyRotation.createChange(session, principal, member);
     try (LocalCluster cluster = LocalCluster.openDetached(session.getDirectory())) {
       wasRunning = cluster.getProcess(principal).isPresent();
       if (principal.role() == Principal.Role.REPLICA
@@ -175,37 +143,5 @@ final class RotateCommand extends MemberChangeCommand {
       cluster.stopMember(principal);
     }
     session.publishChange(change, secrets);
-  }
-
-  /** New keys would make the evidence unverifiable for whoever has not saved it. */
-  private static void checkNotForked(OperatorSession session, int group) {
-    CertificateVerifier verifier = session.createVerifier();
-    var detector = new ForkDetector(verifier, _ -> {});
-    EvidenceFiles.loadSavedForks(
-            session.getDirectory().getRoot().resolve(EvidenceFiles.DIRECTORY_NAME), verifier)
-        .forEach(detector::addFork);
-    for (ReplicaStatus status : session.readStatuses(group).join().values()) {
-      status.getEvidenceList().forEach(detector::observeEvidence);
-    }
-    if (detector.isForked(group)) {
-      throw new ConfigException(
-          "group=%d has forked, and replacing its keys would invalidate the evidence; `fenceline audit` shows it"
-              .formatted(group));
-    }
-  }
-
-  private static void pinReceipt(OperatorSession session, Principal replica)
-      throws IOException, InterruptedException {
-    KeyReplacement replacement =
-        Objects.requireNonNull(session.getConfig().log().findLastReplacement(replica.group()));
-    session.publishChange(
-        session.waitUntil(
-            () ->
-                ReplacementSteps.createPin(
-                    replacement, session.readStatuses(replica.group()).join()),
-            () ->
-                "the key of %s is retired, but group=%d has not committed in epoch=%d; its quorum may need that replica, so start it with the new keys on its existing data, and run this command again"
-                    .formatted(replica, replica.group(), replacement.startEpoch())),
-        null);
   }
 }

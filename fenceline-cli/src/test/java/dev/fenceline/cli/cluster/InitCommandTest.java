@@ -12,6 +12,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -217,19 +218,24 @@ class InitCommandTest {
     initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
 
     runCommand(
-            "cluster", "replace-host", "--directory", root, "--old", "127.0.0.10", "--new", "spare")
+            "cluster",
+            "replace-host",
+            "--keep-keys",
+            "--directory",
+            root,
+            "--old",
+            "127.0.0.10",
+            "--new",
+            "127.0.0.99")
         .getOutput();
 
-    ClusterDirectory bundle = ClusterDirectory.open(root.resolve("hosts/spare"));
+    ClusterDirectory bundle = ClusterDirectory.open(root.resolve("hosts/127.0.0.99"));
     assertThat(bundle.loadKeyring(Principal.ofReplica(0, 0)).getPrincipal())
         .isEqualTo(Principal.ofReplica(0, 0));
     assertThat(bundle.getDataRoot()).doesNotExist();
-    assertThat(
-            ClusterDirectory.open(root.resolve("hosts/127.0.0.11"))
-                .getConfig()
-                .getMember(Principal.ofReplica(0, 0))
-                .host())
-        .isEqualTo("spare");
+    assertThat(bundle.getConfig().getMember(Principal.ofReplica(0, 0)).host())
+        .isEqualTo("127.0.0.99");
+    assertThat(bundle.getConfig().getGeneration()).isPositive();
   }
 
   @Test
@@ -246,13 +252,14 @@ class InitCommandTest {
             runCommand(
                     "cluster",
                     "replace-host",
+                    "--keep-keys",
                     "--directory",
                     root,
                     "--old=127.0.0.10",
-                    "--new=spare")
+                    "--new=127.0.0.99")
                 .errors())
         .contains("does not match the public_key of replica-0-0");
-    assertThat(root.resolve("hosts/spare")).doesNotExist();
+    assertThat(root.resolve("hosts/127.0.0.99")).doesNotExist();
   }
 
   @Test
@@ -266,10 +273,22 @@ class InitCommandTest {
     String directory = "--directory=" + root;
 
     assertThat(
-            runCommand("cluster", "replace-host", directory, "--old=127.0.0.10", "--new=LOCALHOST")
+            runCommand(
+                    "cluster",
+                    "replace-host",
+                    "--keep-keys",
+                    directory,
+                    "--old=127.0.0.10",
+                    "--new=LOCALHOST")
                 .errors())
         .contains("already has members");
-    runCommand("cluster", "replace-host", directory, "--old=LOCALHOST", "--new=127.0.0.2")
+    runCommand(
+            "cluster",
+            "replace-host",
+            "--keep-keys",
+            directory,
+            "--old=LOCALHOST",
+            "--new=127.0.0.2")
         .getOutput();
     assertThat(root.resolve("hosts/127.0.0.2")).isDirectory();
     assertThat(root.resolve("hosts/localhost")).doesNotExist();
@@ -285,7 +304,7 @@ class InitCommandTest {
     ClusterDirectory directory = ClusterDirectory.open(root);
     var config = directory.getConfig().moveMembers(List.of(replica), "::1");
     Object[] arguments = {
-      "cluster", "replace-host", "--directory", root, "--old=0::1", "--new=127.0.0.2"
+      "cluster", "replace-host", "--keep-keys", "--directory", root, "--old=0::1", "--new=127.0.0.2"
     };
     directory
         .withConfig(config.moveMembers(List.of(Principal.ofCoordinator(0)), "0::1"))
@@ -305,29 +324,46 @@ class InitCommandTest {
     Path hosts =
         Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
     initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
-    Files.createDirectories(root.resolve("hosts/spare/keys"));
-    Files.createDirectories(root.resolve("hosts/spare/data/replica-0-0"));
+    Files.createDirectories(root.resolve("hosts/127.0.0.99/keys"));
+    Files.createDirectories(root.resolve("hosts/127.0.0.99/data/replica-0-0"));
 
-    runCommand("cluster", "replace-host", "--directory", root, "--old=127.0.0.10", "--new=spare")
+    runCommand(
+            "cluster",
+            "replace-host",
+            "--keep-keys",
+            "--directory",
+            root,
+            "--old=127.0.0.10",
+            "--new=127.0.0.99")
         .getOutput();
 
-    ClusterDirectory bundle = ClusterDirectory.open(root.resolve("hosts/spare"));
+    ClusterDirectory bundle = ClusterDirectory.open(root.resolve("hosts/127.0.0.99"));
     assertThat(bundle.getSigningKeyFile(Principal.ofReplica(0, 0))).exists();
     assertThat(bundle.getDataRoot()).doesNotExist();
   }
 
   @Test
-  void namesTheRecoveryOfALedgerShardOnAReplacedHost() throws IOException {
+  void marksALedgerShardOfAReplacedHostForRecovery() throws IOException {
     Path hosts =
         Files.writeString(root.resolve("hosts.txt"), REPLICA_HOSTS.replace("host-", "127.0.0.1"));
     initialize("--hosts=" + hosts, "--base-port=" + FreePorts.findRange(32)).getOutput();
     String host = ClusterDirectory.open(root).getConfig().getMember(Principal.ofConsumer(0)).host();
 
-    assertThat(
-            runCommand("cluster", "replace-host", "--directory", root, "--old", host, "--new", host)
-                .getOutput())
-        .contains(
-            "external recover --directory D --index 0 --group 0,1 --commands skip", "copy-state");
+    runCommand(
+            "cluster",
+            "replace-host",
+            "--keep-keys",
+            "--directory",
+            root,
+            "--old",
+            host,
+            "--new",
+            host)
+        .getOutput();
+
+    assertThat(DurableFiles.listFiles(root.resolve("hosts").resolve(host).resolve("data")))
+        .singleElement()
+        .satisfies(file -> assertThat(file).hasFileName("consumer-0.replaced"));
   }
 
   @Test

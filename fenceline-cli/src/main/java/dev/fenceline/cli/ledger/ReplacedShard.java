@@ -1,0 +1,84 @@
+package dev.fenceline.cli.ledger;
+
+import dev.fenceline.admin.audit.ReplicaProbe;
+import dev.fenceline.ledger.LedgerDirectory;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+
+/**
+ * Recovers a ledger shard at its first start on a replacement host. Only a marker of {@code cluster
+ * replace-host} allows that, so an unmounted volume is never taken for a lost one.
+ */
+public final class ReplacedShard {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+  private ReplacedShard() {}
+
+  public static void writeMarker(ClusterDirectory bundle, Principal shard) throws IOException {
+    DurableFiles.createDirectories(bundle.getDataRoot());
+    DurableFiles.replaceFile(getMarker(bundle, shard), new byte[0]);
+  }
+
+  /**
+   * Recovers each group without a journal, and deletes the marker. A failed call can be repeated.
+   */
+  static void recoverIfMarked(ClusterDirectory directory, Principal shard) throws IOException {
+    Path marker = getMarker(directory, shard);
+    if (!Files.exists(marker)) {
+      return;
+    }
+    var ledgerDirectory = new LedgerDirectory(directory, shard);
+    for (int group : directory.getConfig().getMember(shard).consumedGroups()) {
+      if (ledgerDirectory.hasJournal(group)) {
+        continue;
+      }
+      List<String> arguments =
+          new ArrayList<>(
+              List.of(
+                  "--directory=" + directory.getRoot(),
+                  "--data-root=" + directory.getDataRoot(),
+                  "--index=" + shard.index(),
+                  "--group=" + group));
+      if (isPruned(directory, shard, group)) {
+        CommandLine.populateCommand(new CopyStateCommand(), arguments.toArray(String[]::new))
+            .call();
+      } else {
+        arguments.add("--commands=skip");
+        CommandLine.populateCommand(new RecoverCommand(), arguments.toArray(String[]::new)).call();
+      }
+    }
+    Files.delete(marker);
+    DurableFiles.syncFile(Objects.requireNonNull(marker.getParent()));
+  }
+
+  private static boolean isPruned(ClusterDirectory directory, Principal shard, int group) {
+    try (var node = new NettyNode(directory, shard)) {
+      ReplicaProbe probe = node.start(environment -> new ReplicaProbe(environment, PROBE_TIMEOUT));
+      List<CompletableFuture<Boolean>> replies =
+          IntStream.range(0, Quorums.GROUP_SIZE)
+              .mapToObj(index -> probe.readIsPruned(Principal.ofReplica(group, index)))
+              .toList();
+      return replies.stream().filter(CompletableFuture::join).count() >= Quorums.WEAK_QUORUM;
+    }
+  }
+
+  /** {@code install-host} moves the marker to the data volume, and links the bundle to it. */
+  private static Path getMarker(ClusterDirectory directory, Principal shard) {
+    return ClusterDirectory.ofConfig(directory.getRoot(), directory.getConfig())
+        .getDataRoot()
+        .resolve(shard + ".replaced");
+  }
+}
