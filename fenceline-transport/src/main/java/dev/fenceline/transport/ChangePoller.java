@@ -2,6 +2,7 @@ package dev.fenceline.transport;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.wire.Frame;
 import java.net.InetSocketAddress;
@@ -10,12 +11,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges membership changes with random replicas, over auxiliary sessions that end after the
- * greetings. So a change also reaches a group that was down, and a client without a connection.
+ * Exchanges membership changes with random members, over auxiliary sessions that end after the
+ * greetings. So a change also reaches a group that was down, and a client whose peers have moved.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ChangePoller {
@@ -23,8 +26,10 @@ final class ChangePoller {
 
   private final NodeContext context;
   private final Membership membership;
+  private final BooleanSupplier hasFailingConnection;
 
-  ChangePoller(NodeContext context, Membership membership) {
+  ChangePoller(NodeContext context, Membership membership, BooleanSupplier hasFailingConnection) {
+    this.hasFailingConnection = hasFailingConnection;
     this.context = context;
     this.membership = membership;
   }
@@ -34,8 +39,11 @@ final class ChangePoller {
     scheduleNextPoll();
     CompletableFuture<Void> completion = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> polls =
-        selectReplicas(replica -> !replica.equals(context.principal), Quorums.GROUP_SIZE).stream()
-            .map(this::pollReplica)
+        selectMembers(
+                membership.getConfig().getPrincipals(Principal.Role.REPLICA).stream(),
+                Quorums.GROUP_SIZE)
+            .stream()
+            .map(this::pollMember)
             .toList();
     Runnable checkPolls =
         () -> {
@@ -48,7 +56,10 @@ final class ChangePoller {
     return completion;
   }
 
-  /** The connections of a replica carry the changes of its own group, but maybe of no other. */
+  /**
+   * The connections of a replica carry the changes of its own group, but maybe of no other. Those
+   * that a client still has may all lead to faulty members, which withhold the others' addresses.
+   */
   private void scheduleNextPoll() {
     boolean isReplica = context.principal.role() == Principal.Role.REPLICA;
     long intervalNanos = isReplica ? REPLICA_POLL_INTERVAL_NANOS : Session.TICK_NANOS;
@@ -56,24 +67,32 @@ final class ChangePoller {
         ThreadLocalRandom.current().nextLong(intervalNanos / 2, 3 * intervalNanos / 2),
         () -> {
           scheduleNextPoll();
-          if (isReplica || !context.hasEstablishedSession()) {
-            selectReplicas(replica -> !isReplica || replica.group() != context.principal.group(), 1)
-                .forEach(this::pollReplica);
+          if (isReplica
+              || !context.hasEstablishedSession()
+              || hasFailingConnection.getAsBoolean()) {
+            ClusterConfig config = membership.getConfig();
+            Stream<Principal> replicas =
+                config.getPrincipals(Principal.Role.REPLICA).stream()
+                    .filter(replica -> !context.isGroupPeer(replica));
+            selectMembers(Stream.concat(replicas, config.listLedgerShards().stream()), 1)
+                .forEach(this::pollMember);
           }
         });
   }
 
-  private List<Principal> selectReplicas(Predicate<Principal> isEligible, int count) {
-    List<Principal> replicas =
-        new ArrayList<>(membership.getConfig().getPrincipals(Principal.Role.REPLICA));
-    Collections.shuffle(replicas, ThreadLocalRandom.current());
-    return replicas.stream().filter(isEligible).limit(count).toList();
+  private List<Principal> selectMembers(Stream<Principal> candidates, int count) {
+    List<Principal> members =
+        candidates
+            .filter(member -> !member.equals(context.principal))
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(members, ThreadLocalRandom.current());
+    return members.stream().limit(count).toList();
   }
 
-  /** Completes with whether {@code replica} has sent all its changes. */
-  private CompletableFuture<Boolean> pollReplica(Principal replica) {
+  /** Completes with whether {@code member} has sent all its changes. */
+  private CompletableFuture<Boolean> pollMember(Principal member) {
     var poll = new Poll();
-    context.resolveAddress(replica, poll::dialAddress);
+    context.resolveAddress(member, poll::dialAddress);
     return poll.result;
   }
 

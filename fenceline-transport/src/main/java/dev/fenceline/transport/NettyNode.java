@@ -98,7 +98,8 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
   public void fetchChanges() {
     Duration timeout =
         context.principal.role() == Principal.Role.REPLICA ? REPLICA_FETCH_TIMEOUT : FETCH_TIMEOUT;
-    call(() -> new ChangePoller(context, environment.membership()).start())
+    call(() ->
+            new ChangePoller(context, environment.membership(), this::hasFailingConnection).start())
         .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }
@@ -257,6 +258,11 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
     if (!isOnLoop()) {
       eventLoopGroup.terminationFuture().awaitUninterruptibly();
     }
+  }
+
+  private boolean hasFailingConnection() {
+    return connections.values().stream()
+        .anyMatch(connection -> connection.getFailureCause() != null);
   }
 
   private PersistentConnection getPersistentConnection(Principal peer) {

@@ -13,6 +13,7 @@ import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.crypto.CertificateAuthority;
+import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
 import java.io.IOException;
@@ -121,6 +122,41 @@ class ChangeExchangeTest extends TransportFixture {
   }
 
   @Test
+  void clientFindsAMovedReplicaAlthoughItsOnlyConnectionCarriesNoChange() throws Exception {
+    createPolledCluster(1);
+    Principal outdated = Principal.ofReplica(0, 6);
+    startNode(copyDirectory(outdated), outdated);
+    NettyNode node = createNode(copyDirectory(COORDINATOR), COORDINATOR);
+    node.fetchChanges();
+    var client = new TestNode(node, node.start(environment -> new RecordingEndpoint()));
+    client.connectTo(outdated);
+
+    moveReplica(REPLICA_0, "127.0.0.99");
+    IntStream.range(0, outdated.index()).forEach(index -> startNode(Principal.ofReplica(0, index)));
+
+    Connection moved = node.call(() -> node.getConnection(REPLICA_0));
+    waitUntil(() -> node.call(moved::isConnected));
+  }
+
+  @Test
+  void replicaLearnsAChangeFromALedgerShard() throws Exception {
+    createPolledCluster(1);
+    Principal shard = Principal.ofConsumer(0);
+    ClusterConfig.Member entry =
+        directory.getConfig().getMember(shard).withAddress("127.0.0.98", getPort(REPLICA_0), 0);
+    applyChange(
+        MembershipChanges.createMemberChange(directory.getConfig(), shard, entry),
+        Principal.OPERATOR);
+    NettyNode outdated = createNode(copyDirectory(REPLICA_0), REPLICA_0);
+    outdated.fetchChanges();
+
+    moveReplica(Principal.ofReplica(0, 1), "127.0.0.99");
+    startNode(shard);
+
+    waitUntil(() -> outdated.getEnvironment().config().getGeneration() == 2);
+  }
+
+  @Test
   void memberThatWasOffLearnsOfItsRetirementAndOfNoLaterChange() throws Exception {
     createPolledCluster(1);
     NettyNode retired = createNode(copyDirectory(COORDINATOR), COORDINATOR);
@@ -206,6 +242,15 @@ class ChangeExchangeTest extends TransportFixture {
       members.put(replica, members.get(replica).withAddress("127.0.0." + hostNumber++, port, 0));
     }
     directory = directory.withConfig(directory.getConfig().withMembers(members));
+    directory.saveClusterFile();
+  }
+
+  private void moveReplica(Principal replica, String host) throws IOException {
+    ClusterConfig config = directory.getConfig();
+    applyChange(
+        MembershipChanges.createMemberChange(
+            config, replica, config.moveMembers(List.of(replica), host).getMember(replica)),
+        Principal.OPERATOR);
     directory.saveClusterFile();
   }
 

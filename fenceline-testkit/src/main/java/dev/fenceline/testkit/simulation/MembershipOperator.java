@@ -89,10 +89,20 @@ public final class MembershipOperator {
    * @param replacesHost asked before the restart: whether the successor has an empty disk
    */
   public CompletableFuture<Void> replaceKey(ReplicaNode replica, BooleanSupplier replacesHost) {
+    return replaceKey(replica, /* changesAddress= */ false, replacesHost);
+  }
+
+  /** Like {@link #replaceKey}, with a new address and site that only the membership log names. */
+  public CompletableFuture<Void> moveReplica(ReplicaNode replica, BooleanSupplier replacesHost) {
+    return replaceKey(replica, /* changesAddress= */ true, replacesHost);
+  }
+
+  private CompletableFuture<Void> replaceKey(
+      ReplicaNode replica, boolean changesAddress, BooleanSupplier replacesHost) {
     Principal principal = replica.getPrincipal();
     CompletableFuture<Void> pinTimeout = new CompletableFuture<>();
     CompletableFuture<Void> pin =
-        repeatStep(() -> retireKey(principal))
+        repeatStep(() -> retireKey(principal, changesAddress))
             .thenCompose(
                 _ -> {
                   cluster.getQueue().schedule(PIN_TIMEOUT_NANOS, () -> pinTimeout.complete(null));
@@ -110,26 +120,36 @@ public final class MembershipOperator {
         .thenCompose(_ -> pin);
   }
 
-  /** Replaces random keys of {@code group}, one after another, while {@code isEnabled} holds. */
+  /**
+   * Replaces random keys of {@code group}, one after another, while {@code isEnabled} holds. The 4
+   * replicas with an even index also move.
+   */
   void replaceKeysRepeatedly(int group, BooleanSupplier isEnabled) {
     if (isEnabled.getAsBoolean()) {
       ReplicaNode replica = cluster.getReplica(group, random.nextInt(Quorums.GROUP_SIZE));
       var _ =
-          replaceKey(replica, () -> random.nextInt(3) == 0 && cluster.mayBecomeFaulty(replica))
+          replaceKey(
+                  replica,
+                  replica.getPrincipal().index() % 2 == 0,
+                  () -> random.nextInt(3) == 0 && cluster.mayBecomeFaulty(replica))
               .thenRun(() -> replaceKeysRepeatedly(group, isEnabled));
     }
   }
 
-  private boolean retireKey(Principal replica) {
+  private boolean retireKey(Principal replica, boolean changesAddress) {
+    ClusterConfig config = membership.getConfig();
+    ClusterConfig.Member member = createRotatedMember(replica);
+    if (changesAddress) {
+      member = member.withAddress("host-" + config.getGeneration(), 0, 0);
+      if (config.getProtocolVersion().recordsSites()) {
+        member = member.withSite("site-" + config.getGeneration());
+      }
+    }
     MembershipChange.Builder change;
     try {
       change =
           ReplacementSteps.createReplacement(
-              membership.getConfig(),
-              replica,
-              createRotatedMember(replica),
-              readStatuses(replica.group()),
-              cluster.getTrueTimeMillis());
+              config, replica, member, readStatuses(replica.group()), cluster.getTrueTimeMillis());
     } catch (ConfigException _) {
       return false;
     }

@@ -56,17 +56,16 @@ final class SimulatedConnection implements Connection {
     if (isClosed || output != null) {
       return;
     }
-    SimulatedProcess target = peer.getProcess();
-    Host host = process.getHost();
-    if (target == null
-        || target.isPaused()
-        || network.isBlocked(host, peer)
-        || network.isBlocked(peer, host)
-        || !process.getIdentity().exchangeGreetings(target.getIdentity())) {
+    SimulatedProcess listener = peer.getProcess();
+    if (listener != null && !process.knowsAddress(listener)) {
+      process.pollChanges();
+    }
+    SimulatedProcess target = process.exchangeGreetings(peer);
+    if (target == null) {
       handleDisconnection();
       return;
     }
-    SimulatedConnection accepted = target.acceptConnection(host);
+    SimulatedConnection accepted = target.acceptConnection(process.getHost());
     Pipe forward = new Pipe(network, this, accepted);
     Pipe backward = new Pipe(network, accepted, this);
     forward.setReverse(backward);
@@ -111,11 +110,7 @@ final class SimulatedConnection implements Connection {
       return;
     }
     SimulatedIdentity peerIdentity = pipe.getReceiverIdentity();
-    process
-        .getIdentity()
-        .getLog()
-        .listChangesAfter(peerIdentity.getLog().getGeneration())
-        .forEach(pipe::sendChange);
+    process.listChangesFor(peerIdentity).forEach(pipe::sendChange);
     if (process.getIdentity().refusesPeer(peerIdentity)) {
       breakSocket(true);
       process.execute(() -> detachSocket(pipe));

@@ -17,15 +17,6 @@ record SimulatedIdentity(Membership membership, Keyring keyring, ByteString publ
     return getLog().isRetired(peer.publicKey);
   }
 
-  /**
-   * Exchanges membership changes as two greetings do, and returns whether both keys are current.
-   */
-  boolean exchangeGreetings(SimulatedIdentity peer) {
-    getLog().listChangesAfter(peer.getLog().getGeneration()).forEach(peer::receiveChange);
-    peer.getLog().listChangesAfter(getLog().getGeneration()).forEach(this::receiveChange);
-    return !refusesPeer(peer) && !peer.refusesPeer(this);
-  }
-
   void receiveChange(SignedChange change) {
     try {
       membership.learnChange(change, keyring);

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation.world;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Endpoint;
@@ -24,6 +25,8 @@ public final class SimulatedProcess implements Scheduler, Network {
   /** The wall clock at simulated time 0: 2027-01-01T12:00:00Z. */
   public static final long START_WALL_CLOCK_MS = 1_798_804_800_000L;
 
+  private static final long POLL_INTERVAL_NANOS = 2_500_000_000L;
+
   private final SimulatedNetwork network;
   private final EventQueue queue;
   private final Host host;
@@ -34,6 +37,10 @@ public final class SimulatedProcess implements Scheduler, Network {
   private @Nullable Endpoint endpoint;
   private UnaryOperator<Frame> inboundRewriter = UnaryOperator.identity();
   private @Nullable SimulatedIdentity identity;
+  private @Nullable String address;
+  private boolean withholdsChanges;
+  private long nextPollNanos;
+  private int pollCount;
   private boolean isPaused;
   private boolean isAlive = true;
   private boolean isOnEventLoop = true;
@@ -51,6 +58,7 @@ public final class SimulatedProcess implements Scheduler, Network {
   }
 
   public void setMembership(Membership membership, Keyring keyring) {
+    address = findAddress(membership, host.getPrincipal());
     identity =
         new SimulatedIdentity(
             membership, keyring, membership.getConfig().getPublicKey(host.getPrincipal()));
@@ -61,6 +69,59 @@ public final class SimulatedProcess implements Scheduler, Network {
   /** Delivers changes as a connection from outside the simulated network would. */
   public void receiveChanges(List<SignedChange> changes) {
     execute(() -> changes.forEach(getIdentity()::receiveChange));
+  }
+
+  /** Makes this process a liar that learns membership changes, and passes none on. */
+  public void withholdChanges() {
+    withholdsChanges = true;
+  }
+
+  /** Lists the changes that this process sends to {@code peer}. */
+  List<SignedChange> listChangesFor(SimulatedIdentity peer) {
+    return withholdsChanges
+        ? List.of()
+        : getIdentity().getLog().listChangesAfter(peer.getLog().getGeneration());
+  }
+
+  /** Returns whether {@code target} listens on the address that this process has for it. */
+  boolean knowsAddress(SimulatedProcess target) {
+    return Objects.equals(
+        findAddress(getIdentity().membership(), target.host.getPrincipal()), target.address);
+  }
+
+  /**
+   * Exchanges changes with the process on {@code peer}, as two greetings do. Returns that process
+   * if it is reachable and both keys are current.
+   */
+  @Nullable SimulatedProcess exchangeGreetings(Host peer) {
+    SimulatedProcess target = peer.getProcess();
+    if (target == null
+        || target.isPaused()
+        || network.isBlocked(host, peer)
+        || network.isBlocked(peer, host)
+        || !knowsAddress(target)) {
+      return null;
+    }
+    SimulatedIdentity own = getIdentity();
+    SimulatedIdentity other = target.getIdentity();
+    listChangesFor(other).forEach(other::receiveChange);
+    target.listChangesFor(own).forEach(own::receiveChange);
+    return own.refusesPeer(other) || other.refusesPeer(own) ? null : target;
+  }
+
+  /** Greets the next replica once in each interval, as {@code ChangePoller} greets a random one. */
+  void pollChanges() {
+    if (queue.getNowNanos() >= nextPollNanos) {
+      nextPollNanos = queue.getNowNanos() + POLL_INTERVAL_NANOS;
+      List<Principal> replicas =
+          getIdentity().membership().getConfig().getPrincipals(Principal.Role.REPLICA);
+      exchangeGreetings(network.getHost(replicas.get(pollCount++ % replicas.size())));
+    }
+  }
+
+  private static @Nullable String findAddress(Membership membership, Principal principal) {
+    ClusterConfig.Member member = membership.getConfig().members().get(principal);
+    return member == null ? null : member.host();
   }
 
   SimulatedIdentity getIdentity() {
