@@ -151,7 +151,7 @@ class ChangeExchangeTest extends TransportFixture {
     outdated.fetchChanges();
 
     moveReplica(Principal.ofReplica(0, 1), "127.0.0.99");
-    startNode(shard);
+    startNode(shard).node().listen();
 
     waitUntil(() -> outdated.getEnvironment().config().getGeneration() == 2);
   }
