@@ -113,7 +113,8 @@ class SecondRestoreIT {
       assertThat(compensation.status()).isEqualTo(Compensation.Status.REVERSED);
       assertThat(compensation.reversingEffects()).isEmpty();
     }
-    assertThat(runCommand("group", "repair", "--group=0").output()).contains("compensated");
+    assertThat(runCommand("group", "repair", "--group=0").output())
+        .contains("the compensation leaves nothing to repair");
     commitLine("new", 100);
     awaitDeliveredBalance(101);
   }
