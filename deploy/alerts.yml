@@ -72,6 +72,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The gateway at {{ $labels.instance }} reaches {{ $value }} voting replicas of group {{ $labels.group }}, and needs 5."
+      - alert: FencelineGatewayReloadFailed
+        expr: fenceline_gateway_reload_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} cannot load its {{ $labels.file }} file, and uses the previous one."
+      - alert: FencelineGatewayCertificateExpiring
+        expr: fenceline_gateway_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of the gateway at {{ $labels.instance }} expires within 7 days."
       - record: instance:fenceline_gateway_failed_commits:increase1m
         expr: >-
           sum without (status)
@@ -131,6 +142,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Group {{ $labels.group }} refuses new commits for lack of space."
+      - alert: FencelineBackupOld
+        expr: time() - max by (cluster_id, group) (fenceline_last_backup_timestamp_seconds) > 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No running replica of group {{ $labels.group }} has been backed up in the last 24 hours."
       - alert: FencelineHistoryMissing
         expr: fenceline_missing_history_blocks > 0
         for: 15m

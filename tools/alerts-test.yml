@@ -221,3 +221,21 @@ tests:
           - {labels: '{alertname="FencelineDiskFilling",instance="a"}', value: 1}
           - {labels: '{alertname="FencelineSlowDisk",instance="a"}', value: 1}
           - {labels: '{alertname="FencelineCheckpointsBehind",instance="a"}', value: 1}
+
+  - name: Old backups, and a gateway's credentials
+    interval: 2m
+    input_series:
+      - {series: 'fenceline_last_backup_timestamp_seconds{group="0",index="5"}', values: -90000x35}
+      - {series: 'fenceline_last_backup_timestamp_seconds{group="1",index="0"}', values: -90000x35}
+      - {series: 'fenceline_last_backup_timestamp_seconds{group="1",index="5"}', values: -80000x35}
+      - {series: 'fenceline_gateway_reload_failed{instance="a"}', values: 1x35}
+      - {series: 'fenceline_gateway_reload_failed{instance="b"}', values: 0x35}
+      - {series: 'fenceline_gateway_certificate_expiry_timestamp_seconds{instance="a"}', values: 9000000x35}
+      - {series: 'fenceline_gateway_certificate_expiry_timestamp_seconds{instance="b"}', values: 600000x35}
+    promql_expr_test:
+      - expr: count by (alertname, group, instance) (ALERTS{alertstate="firing"})
+        eval_time: 66m
+        exp_samples:
+          - {labels: '{alertname="FencelineBackupOld",group="0"}', value: 1}
+          - {labels: '{alertname="FencelineGatewayReloadFailed",instance="a"}', value: 1}
+          - {labels: '{alertname="FencelineGatewayCertificateExpiring",instance="b"}', value: 1}

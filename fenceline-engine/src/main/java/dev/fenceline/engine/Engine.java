@@ -203,6 +203,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public double getQuotaUse() {
+    return state.quotas.getUse();
+  }
+
+  @Override
   public int getReservationCount() {
     return state.reservations.listAttempts().size();
   }

@@ -40,7 +40,7 @@ final class Quotas {
       // filled
       // it, neither home could commit, and new reservations would replace each released one.
       long ownLimit = hasCommitShare && isCommit ? quotaBytes * 3 / 2 : quotaBytes;
-      long totalLimit = hasCommitShare && !isCommit ? TOTAL_BYTES * 2 / 3 : TOTAL_BYTES;
+      long totalLimit = getTotalLimit(isCommit);
       long required = byCoordinator.get(coordinator) + cost;
       return (required <= ownLimit || required == cost)
           && (total + cost <= totalLimit
@@ -54,6 +54,16 @@ final class Quotas {
       return required == cost
           || (required <= quotaBytes / 2
               && (total + cost <= TOTAL_BYTES / 3 || required <= GUARANTEED_BYTES / 2));
+    }
+
+    double getUse() {
+      long highest = byCoordinator.values().longStream().max().orElse(0);
+      return Math.max(
+          (double) highest / quotaBytes, (double) total / getTotalLimit(/* isCommit= */ false));
+    }
+
+    private long getTotalLimit(boolean isCommit) {
+      return rules.reservesQuotaForCommits() && !isCommit ? TOTAL_BYTES * 2 / 3 : TOTAL_BYTES;
     }
 
     void addCost(int coordinator, int cost) {
@@ -76,6 +86,11 @@ final class Quotas {
 
   static Cost computeCost(ResolvedPart part) {
     return new Cost(ENTRY_OVERHEAD_BYTES + part.bytes.length, part.effects.size());
+  }
+
+  /** Returns the highest used share of any limit on reservations. */
+  double getUse() {
+    return Math.max(bytes.getUse(), rules.hasEffectQuota() ? effectBytes.getUse() : 0);
   }
 
   /** Returns whether a reservation fits. */

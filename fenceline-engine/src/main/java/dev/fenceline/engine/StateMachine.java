@@ -178,6 +178,9 @@ public interface StateMachine {
 
   int getReservationCount();
 
+  /** Returns the highest used share of any limit on reservations. */
+  double getQuotaUse();
+
   /** Returns the hybrid clock: at least every timestamp that the group has issued. */
   long getTimestamp();
 

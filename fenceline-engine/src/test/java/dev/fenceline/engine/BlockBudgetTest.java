@@ -159,6 +159,7 @@ class BlockBudgetTest {
               .executeBlock(List.of(group.createBatch(Principal.ofCoordinator(0), reserves)))
               .getLast();
     } while (!vote.getVote().hasDeclined());
+    assertThat(group.engine.getQuotaUse()).isBetween(0.9, 1.0);
     assertThat(isCommitted(cluster.commitAttempt(createLocalAttempt(0, credits)))).isTrue();
   }
 

@@ -63,7 +63,11 @@ public final class Gateway implements AutoCloseable {
     Set<String> terminals = config.getMember(coordinator).grantedTerminals();
     var registry = new PrometheusRegistry();
     credentials =
-        new Credentials(directory.getGatewayTokenFile(coordinator), credentialOptions, registry);
+        new Credentials(
+            directory.getGatewayTokenFile(coordinator),
+            directory.getNamedTokensFile(coordinator),
+            credentialOptions,
+            registry);
     router = new Router(credentials::getTokens, registry);
     var node = new NettyNode(directory, coordinator);
     node.addRetirementHandler(retirement::complete);

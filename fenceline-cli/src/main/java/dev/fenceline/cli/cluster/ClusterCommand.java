@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       StopCommand.class,
       StatusCommand.class,
       HealthCommand.class,
+      TargetsCommand.class,
       PrepareRestartCommand.class,
       UpgradeStatusCommand.class,
       FinalizeUpgradeCommand.class,

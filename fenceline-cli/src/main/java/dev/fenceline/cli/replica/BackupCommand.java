@@ -9,6 +9,7 @@ import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
 import dev.fenceline.server.storage.backup.FinalBackups;
 import dev.fenceline.server.storage.backup.IncompleteReplicaException;
+import dev.fenceline.server.storage.backup.LastBackup;
 import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.backup.RestartChoice;
 import java.io.IOException;
@@ -19,10 +20,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Backs up a group from one of its replicas. */
@@ -39,10 +43,12 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--output",
-      required = true,
       paramLabel = "PATH",
       description = "A new or empty directory for the backup.")
-  Path output;
+  @Nullable Path output;
+
+  @ArgGroup(exclusive = false)
+  @Nullable PeriodicBackup periodic;
 
   @Option(
       names = "--allow-lost-votes",
@@ -59,16 +65,36 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    checkUsage((output == null) != (periodic == null), "pass either --output or --repository");
     ClusterDirectory directory = directoryOption.open();
-    if (isFinal) {
-      createFinalBackup(directory);
-    } else {
-      backUpHighestReplica(directory, listSources(directory).iterator());
+    if (output != null && isFinal) {
+      createFinalBackup(directory, output);
+    } else if (output != null) {
+      backUpHighestReplica(directory, listSources(directory).iterator(), output);
+    } else if (periodic != null) {
+      checkUsage(!isFinal && !allowsLostVotes, "--final and --allow-lost-votes need --output");
+      checkUsage(periodic.keepCount >= 1, "--keep must be at least 1");
+      periodic.addBackup(
+          directory,
+          replicasOption.listReplicas(directory),
+          COMMIT_TIMEOUT,
+          spec.commandLine().getOut());
     }
     return 0;
   }
 
-  private void createFinalBackup(ClusterDirectory directory)
+  static String formatResult(Principal source, Path output, BackupManifest backup) {
+    return "Backed up %s to %s: certified_epoch=%d certified_sequence=%d"
+        .formatted(source, output, backup.certifiedEpoch(), backup.certifiedSequence());
+  }
+
+  private void checkUsage(boolean isValid, String problem) {
+    if (!isValid) {
+      throw new ParameterException(spec.commandLine(), problem);
+    }
+  }
+
+  private void createFinalBackup(ClusterDirectory directory, Path output)
       throws IOException, InterruptedException {
     GroupRestart.checkGroupIsStopped(directory.getConfig(), replicasOption.group, "--final");
     List<Map.Entry<Principal, LogSummary>> sources = listSources(directory);
@@ -79,7 +105,8 @@ public final class BackupCommand implements Callable<Integer> {
             directory.getDataDirectory(replica), directory.getConfig().clusterId(), replica);
       }
       BackupManifest backup =
-          survivors.retireReplicas(output, backUpHighestReplica(directory, sources.iterator()));
+          survivors.retireReplicas(
+              output, backUpHighestReplica(directory, sources.iterator(), output));
       spec.commandLine()
           .getErr()
           .printf(
@@ -89,12 +116,12 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private BackupManifest backUpHighestReplica(
-      ClusterDirectory directory, Iterator<Map.Entry<Principal, LogSummary>> sources)
+      ClusterDirectory directory, Iterator<Map.Entry<Principal, LogSummary>> sources, Path output)
       throws IOException, InterruptedException {
     while (true) {
       Map.Entry<Principal, LogSummary> source = sources.next();
       try {
-        return backUpReplica(directory, source.getKey());
+        return backUpReplica(directory, source.getKey(), output);
       } catch (IncompleteReplicaException exception) {
         if (!sources.hasNext()) {
           throw exception;
@@ -112,7 +139,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private BackupManifest backUpReplica(ClusterDirectory directory, Principal source)
+  private BackupManifest backUpReplica(ClusterDirectory directory, Principal source, Path output)
       throws IOException, InterruptedException {
     BackupManifest backup =
         Backups.createBackup(
@@ -122,11 +149,8 @@ public final class BackupCommand implements Callable<Integer> {
             output,
             isFinal ? Duration.ZERO : COMMIT_TIMEOUT,
             allowsLostVotes);
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "Backed up %s to %s: certified_epoch=%d certified_sequence=%d%n",
-            source, output, backup.certifiedEpoch(), backup.certifiedSequence());
+    LastBackup.recordBackup(directory.getDataDirectory(source), output);
+    spec.commandLine().getOut().println(formatResult(source, output, backup));
     return backup;
   }
 

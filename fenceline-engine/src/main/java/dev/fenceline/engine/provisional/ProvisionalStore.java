@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.HotResource;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +181,14 @@ public final class ProvisionalStore {
   /** Returns the size of all segments, including dead ones that are not yet freed. */
   public long getByteCount() {
     return pool.getAllocatedByteCount();
+  }
+
+  /** Returns the highest used share of a coordinator's quota, or of the total limit. */
+  public double getQuotaUse() {
+    LongSummaryStatistics sizes =
+        accounts.values().stream().mapToLong(Account::getByteCount).summaryStatistics();
+    return Math.max(
+        (double) sizes.getMax() / quotaBytes, (double) sizes.getSum() / totalLimitBytes);
   }
 
   public List<HotResource> listHotResources(int limit) {

@@ -40,14 +40,15 @@ public final class Credentials implements AutoCloseable {
   private volatile Tokens tokens;
 
   /** Throws {@code ConfigException} unless each file is valid. */
-  public Credentials(Path tokenFile, Options options, PrometheusRegistry registry) {
+  public Credentials(
+      Path tokenFile, Path defaultNamedFile, Options options, PrometheusRegistry registry) {
     defaultToken =
         new ReloadedValue<>(
             List.of(tokenFile), texts -> TokenFiles.parseDefaultToken(texts.getFirst()), null);
     Path namedFile = options.namedTokens();
     namedTokens =
         new ReloadedValue<>(
-            List.of(namedFile != null ? namedFile : Path.of(tokenFile + "s.json")),
+            List.of(namedFile != null ? namedFile : defaultNamedFile),
             texts -> TokenFiles.parseNamedTokens(texts.getFirst()),
             namedFile != null ? null : List.of());
     tokens = TokenFiles.combineTokens(defaultToken.getValue(), namedTokens.getValue());

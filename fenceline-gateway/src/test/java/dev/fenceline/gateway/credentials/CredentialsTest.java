@@ -137,7 +137,7 @@ class CredentialsTest {
   }
 
   private Credentials loadCredentials(Credentials.Options options) {
-    return new Credentials(tokenFile, options, registry);
+    return new Credentials(tokenFile, namedFile, options, registry);
   }
 
   /** Returns the labels of the files that the metrics report after a reload. */

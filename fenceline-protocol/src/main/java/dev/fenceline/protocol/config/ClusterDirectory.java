@@ -220,6 +220,11 @@ public final class ClusterDirectory {
     return getKeyDirectory().resolve(coordinator + ".token");
   }
 
+  /** Returns the gateway's file of named tokens, which only an operator creates. */
+  public Path getNamedTokensFile(Principal coordinator) {
+    return getKeyDirectory().resolve(coordinator + ".tokens.json");
+  }
+
   /** Returns false for the retired keys that a replaced member has left on its old host too. */
   public boolean hasKeys(Principal principal) {
     if (!Files.exists(getSigningKeyFile(principal))) {
@@ -287,6 +292,12 @@ public final class ClusterDirectory {
             getGatewayTokenFile(member),
             bundle.getGatewayTokenFile(member),
             StandardCopyOption.COPY_ATTRIBUTES);
+        if (Files.exists(getNamedTokensFile(member))) {
+          Files.copy(
+              getNamedTokensFile(member),
+              bundle.getNamedTokensFile(member),
+              StandardCopyOption.COPY_ATTRIBUTES);
+        }
       }
     }
     ConfigFiles.syncKeys(bundle);

@@ -101,6 +101,12 @@ public final class HostedReplica {
     CompletableFuture<ReplicaStatus> requestStatus() {
       return CompletableFuture.supplyAsync(() -> replica.getStatus(false), network::execute);
     }
+
+    CompletableFuture<ReplicaMetrics.Sample> requestSample() {
+      return CompletableFuture.supplyAsync(
+          () -> new ReplicaMetrics.Sample(replica.getStatus(false), replica.getQuotaUse()),
+          network::execute);
+    }
   }
 
   /** {@code failureListener} receives the first failure, on the thread that has it. */
@@ -166,7 +172,7 @@ public final class HostedReplica {
       resources.push(
           MonitoringServer.start(
               NettyNode.getListenAddress(member.host(), member.metricsPort()),
-              running::requestStatus,
+              running::requestSample,
               metrics));
     }
   }

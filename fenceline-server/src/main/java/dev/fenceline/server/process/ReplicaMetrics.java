@@ -10,9 +10,12 @@ import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.server.replica.QuotaUse;
+import dev.fenceline.server.storage.backup.LastBackup;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.log.LogStatistics;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
+import dev.fenceline.server.storage.rocks.StateFiles;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -20,7 +23,10 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a replica's status and its storage counters to Prometheus metrics, on each scrape. */
-final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
+final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaMetrics.Sample> {
+  /** What a scrape reads on the event loop. */
+  record Sample(ReplicaStatus status, QuotaUse quotaUse) {}
+
   private static final String PREFIX = "fenceline_";
 
   final OrderMetrics orderMetrics;
@@ -64,14 +70,16 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
   }
 
   @Override
-  public @Nullable String describeUnreadiness(ReplicaStatus status) {
+  public @Nullable String describeUnreadiness(Sample sample) {
+    ReplicaStatus status = sample.status();
     return Readiness.isReady(status)
         ? null
         : "state=" + status.getState() + ": " + status.getRecoveryCause();
   }
 
   @Override
-  public MetricSnapshots collectMetrics(@Nullable ReplicaStatus status) {
+  public MetricSnapshots collectMetrics(@Nullable Sample sample) {
+    ReplicaStatus status = sample == null ? null : sample.status();
     Scrape scrape = new Scrape(PREFIX);
     scrape.setLabels(labels);
     scrape.addFlag(
@@ -80,10 +88,11 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
         status != null && Readiness.isVoting(status));
     scrape.addFlag(
         "ready", "1 if /readyz answers 200.", status != null && Readiness.isReady(status));
-    if (status != null) {
-      addAgreement(scrape, status);
-      addDecisions(scrape, status);
-      addConsumers(scrape, status);
+    if (sample != null) {
+      addAgreement(scrape, sample.status());
+      addDecisions(scrape, sample.status());
+      addConsumers(scrape, sample.status());
+      addQuotas(scrape, sample.quotaUse());
     }
     scrape.addGauge(
         "protocol_version",
@@ -175,6 +184,17 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
         "reservations", "Reservations that await a verdict.", status.getReservationCount());
   }
 
+  private static void addQuotas(Scrape scrape, QuotaUse use) {
+    scrape.addGauge(
+        "reservation_quota_used_ratio",
+        "The highest used share of a coordinator's reservation_quota_bytes, or of the group's total.",
+        use.reservationRatio());
+    scrape.addGauge(
+        "provisional_quota_used_ratio",
+        "The highest used share of a coordinator's provisional_quota_bytes, or of provisional_total_bytes.",
+        use.provisionalRatio());
+  }
+
   private void addStorage(Scrape scrape) {
     FileLog log = storage.log();
     LogStatistics statistics = log.getStatistics();
@@ -200,6 +220,14 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaStatus> {
         "Checkpoints not yet in RocksDB.",
         store.getPendingCheckpointCount());
     scrape.addGauge("disk_free_bytes", "Free space of the data volume.", store.getFreeDiskBytes());
+    scrape.addGauge(
+        "state_bytes",
+        "The size of the database's files.",
+        StateFiles.sumFileSizes(storage.directory().getStatePath()));
+    scrape.addGauge(
+        "last_backup_timestamp_seconds",
+        "When the last backup of this data directory was complete, or 0.",
+        LastBackup.readTimeSeconds(storage.directory().getPath()));
   }
 
   private static void addProcess(Scrape scrape) {

@@ -192,6 +192,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public double getQuotaUse() {
+    return getDelegate().getQuotaUse();
+  }
+
+  @Override
   public int getReservationCount() {
     return getDelegate().getReservationCount();
   }

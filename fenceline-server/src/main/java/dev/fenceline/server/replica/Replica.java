@@ -69,6 +69,10 @@ public final class Replica implements Endpoint, FramePreparer {
     return services.statusService.getStatus(includeDetails);
   }
 
+  public QuotaUse getQuotaUse() {
+    return services.statusService.getQuotaUse();
+  }
+
   @Override
   public void onConnected(Connection connection) {
     services.keyExchange.onConnected(connection);

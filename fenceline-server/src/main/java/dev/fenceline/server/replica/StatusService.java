@@ -79,6 +79,10 @@ final class StatusService {
     this.configService = configService;
   }
 
+  QuotaUse getQuotaUse() {
+    return new QuotaUse(chain.getEngine().getQuotaUse(), provisional.getQuotaUse());
+  }
+
   ReplicaStatus getStatus(boolean includeDetails) {
     StateMachine engine = chain.getEngine();
     long missingBlockCount = snapshots.countMissingHistoryBlocks();

@@ -35,7 +35,7 @@ public record BackupManifest(
         List<Integer> finalIndexes) {
   static final int FORMAT_VERSION = 1;
 
-  private static final String FILE_NAME = "backup.json";
+  static final String FILE_NAME = "backup.json";
 
   /**
    * Reads the manifest in {@code directory}, and checks that it is of cluster {@code clusterId}.

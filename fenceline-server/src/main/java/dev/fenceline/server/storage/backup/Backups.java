@@ -1,6 +1,7 @@
 package dev.fenceline.server.storage.backup;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
@@ -18,24 +19,21 @@ import dev.fenceline.server.storage.log.LogReader;
 import dev.fenceline.server.storage.rocks.StateFiles;
 import dev.fenceline.server.storage.rocks.StateVerifier;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a replica's state and log to a backup, and back. A backup has no identity file, so no
@@ -68,6 +66,19 @@ public final class Backups {
       Duration commitTimeout,
       boolean allowsLostVotes)
       throws IOException, InterruptedException {
+    return createBackup(dataPath, clusterId, replica, output, commitTimeout, allowsLostVotes, null);
+  }
+
+  /** The same, with hard links to the unchanged tables of {@code base}. */
+  static BackupManifest createBackup(
+      Path dataPath,
+      ByteString clusterId,
+      Principal replica,
+      Path output,
+      Duration commitTimeout,
+      boolean allowsLostVotes,
+      BackupFiles.@Nullable Base base)
+      throws IOException, InterruptedException {
     DataDirectory.checkIdentity(dataPath, clusterId, replica);
     DurableFiles.createDirectories(output);
     if (!DurableFiles.listFiles(output).isEmpty()) {
@@ -78,7 +89,8 @@ public final class Backups {
       if (lock.tryLock() == null) {
         throw new IOException("another backup of " + dataPath + " is running");
       }
-      return writeBackup(dataPath, clusterId, replica, output, commitTimeout, allowsLostVotes);
+      return writeBackup(
+          dataPath, clusterId, replica, output, commitTimeout, allowsLostVotes, base);
     }
   }
 
@@ -89,7 +101,8 @@ public final class Backups {
       Principal replica,
       Path output,
       Duration commitTimeout,
-      boolean allowsLostVotes)
+      boolean allowsLostVotes,
+      BackupFiles.@Nullable Base base)
       throws IOException, InterruptedException {
     Path staging = dataPath.resolve(DataDirectory.STAGING_DIRECTORY);
     try {
@@ -107,7 +120,7 @@ public final class Backups {
         captureReplica(dataPath, staging);
         PreparedBlocks.removeCertificates(stagedLog);
       }
-      Map<String, String> digests = copyData(staging, output);
+      Map<String, String> digests = BackupFiles.copyData(staging, output, base);
       LogSummary log = BackupVerifier.verifyCopy(output, "data directory " + dataPath, staging);
       if (hasLostVotes && log.certified().getSequence() == 0) {
         throw new IncompleteReplicaException(
@@ -169,8 +182,10 @@ public final class Backups {
     data.markUsed();
     Path staging = data.getPath().resolve(DataDirectory.STAGING_DIRECTORY);
     DurableFiles.deleteRecursively(staging);
-    try {
-      checkDigests(input, manifest.files(), copyData(input, staging));
+    try (FileChannel lock = FileChannel.open(input.resolve(BackupManifest.FILE_NAME), READ)) {
+      // BackupSeries deletes no backup that has this lock.
+      var _ = lock.lock(0, Long.MAX_VALUE, /* shared= */ true);
+      checkDigests(input, manifest.files(), BackupFiles.copyData(input, staging, null));
       checkSummary(input, manifest, BackupVerifier.verifyCopy(staging, "backup " + input, staging));
       Path log = staging.resolve(DataDirectory.LOG_DIRECTORY);
       boolean isCut = keptSequence < manifest.certifiedSequence();
@@ -292,36 +307,6 @@ public final class Backups {
         throw new IOException(
             "backup %s is damaged: %s is missing, unlisted or altered".formatted(input, name));
       }
-    }
-  }
-
-  /** Durably copies the log and the state, and returns each file's digest by relative path. */
-  private static Map<String, String> copyData(Path source, Path target) throws IOException {
-    Map<String, String> digests = new TreeMap<>();
-    copyTree(source, target, DataDirectory.LOG_DIRECTORY, digests);
-    copyTree(source, target, DataDirectory.STATE_DIRECTORY, digests);
-    return digests;
-  }
-
-  private static void copyTree(Path source, Path target, String name, Map<String, String> digests)
-      throws IOException {
-    if (Files.isDirectory(source.resolve(name))) {
-      DurableFiles.createDirectories(target.resolve(name));
-      for (Path child : DurableFiles.listFiles(source.resolve(name))) {
-        copyTree(source, target, name + "/" + child.getFileName(), digests);
-      }
-    } else {
-      digests.put(name, copyFile(source.resolve(name), target.resolve(name)));
-    }
-    DurableFiles.syncFile(target.resolve(name));
-  }
-
-  private static String copyFile(Path source, Path target) throws IOException {
-    try (DigestInputStream input =
-            new DigestInputStream(Files.newInputStream(source), createSha256());
-        OutputStream output = Files.newOutputStream(target)) {
-      input.transferTo(output);
-      return HexFormat.of().formatHex(input.getMessageDigest().digest());
     }
   }
 

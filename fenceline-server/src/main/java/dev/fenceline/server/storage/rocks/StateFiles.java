@@ -3,6 +3,7 @@ package dev.fenceline.server.storage.rocks;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.fenceline.server.storage.DurableFiles;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -63,6 +64,19 @@ public final class StateFiles {
     } catch (NoSuchFileException exception) {
       return false;
     }
+  }
+
+  /** Returns the bytes below {@code path}. A file that is deleted meanwhile counts as empty. */
+  public static long sumFileSizes(Path path) {
+    File[] children = path.toFile().listFiles();
+    if (children == null) {
+      return path.toFile().length();
+    }
+    long byteCount = 0;
+    for (File child : children) {
+      byteCount += sumFileSizes(child.toPath());
+    }
+    return byteCount;
   }
 
   /** The caller's check of the manifest shows whether a deleted file was needed. */
