@@ -280,6 +280,7 @@ public final class HostedReplica {
       try {
         resources.pop().close();
       } catch (Exception exception) {
+        LOGGER.warn("A replica could not close a resource", exception);
         abort(exception);
       }
     }

@@ -26,9 +26,14 @@ final class RocksReplacement extends RocksRowWriter implements StateStore.Replac
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
+    discardChanges();
+  }
+
+  @Override
+  synchronized void discardChanges() {
     if (!isClosed()) {
-      super.close();
+      super.discardChanges();
       database.discardDatabase();
     }
   }

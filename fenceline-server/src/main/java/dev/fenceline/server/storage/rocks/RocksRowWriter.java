@@ -45,6 +45,14 @@ class RocksRowWriter implements StateStore.RowWriter {
     }
   }
 
+  /** Closes without a write, which would throw once the database has a background error. */
+  synchronized void discardChanges() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
+  }
+
   final synchronized boolean isClosed() {
     return writer == null;
   }

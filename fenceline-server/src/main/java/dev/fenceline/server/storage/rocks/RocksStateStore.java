@@ -335,7 +335,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     backgroundThread.close();
     checkpointThread.close();
     openViews.forEach(RocksView::releaseSnapshot);
-    rowWriters.forEach(RocksRowWriter::close);
+    rowWriters.forEach(RocksRowWriter::discardChanges);
     checkpointWriter.close();
     database.releaseReference();
     rocksOptions.close();

@@ -239,6 +239,27 @@ class RocksStateStoreTest {
   }
 
   @Test
+  void closesAfterADiskErrorInADownloadedDatabase() throws IOException {
+    try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
+      List<Path> ownLocks = findFiles(data.getStatePath(), "LOCK");
+      StateStore.Replacement replacement = store.createReplacement();
+      writeRows(replacement, 1);
+      replacement.flushRows();
+      for (Path lock : findFiles(data.getStatePath(), "LOCK")) {
+        if (!ownLocks.contains(lock)) {
+          DurableFiles.deleteRecursively(lock.getParent());
+        }
+      }
+      writeRows(replacement, 2);
+      assertThatThrownBy(replacement::flushRows).hasMessageContaining(".sst: No such file");
+      writeRows(replacement, 3);
+    }
+
+    // The store has released its own database too.
+    fixture.openStore(data, NO_TIMED_FLUSH).close();
+  }
+
+  @Test
   void flushesTheRowsOfAWriterOnRequest() throws IOException {
     try (RocksStateStore store = fixture.openStore(data, NO_TIMED_FLUSH)) {
       store.storeCheckpoint(new Checkpoint(3), StateStore.View::close);
