@@ -35,13 +35,13 @@ COMMAND_TIMEOUT_SECONDS = 30
 
 
 def find_leases(
-    client: Client, terminal: str, vessel: str, arrival: datetime
+    client: Client, terminal: str, holder: str, arrival: datetime
 ) -> list[AcquireLease]:
     """Returns the earliest free window of each berth that has one, from one snapshot."""
     berths = [f"{terminal}/quay-{number}/berth-{number}" for number in range(1, BERTH_COUNT + 1)]
     snapshot = client.list_free_windows(berths, arrival, arrival + HORIZON, STAY_SECONDS)
     starts = sorted((berth.resource, berth.windows[0].start) for berth in snapshot.items)
-    return [AcquireLease(berth, start, start + STAY_SECONDS, vessel) for berth, start in starts]
+    return [AcquireLease(berth, start, start + STAY_SECONDS, holder) for berth, start in starts]
 
 
 def build_branch(lease: AcquireLease, terminal: str) -> Branch:
@@ -80,10 +80,10 @@ def wait_for_command(client: Client, decision: DecisionId, crane: str) -> Comman
         time.sleep(0.1)
 
 
-def complete_booking(client: Client, booking: DecisionEffects, terminal: str, vessel: str) -> bool:
+def complete_booking(client: Client, booking: DecisionEffects, holder: str) -> bool:
     """Returns whether the crane accepted its command, and cancels the booking if it refused."""
-    for lease in client.list_leases(f"{terminal}/", vessel).items:
-        print(f"{vessel} has {lease.resource} from {datetime.fromtimestamp(lease.start, UTC)}")
+    for lease in client.list_leases("", holder).items:
+        print(f"{holder} has {lease.resource} from {datetime.fromtimestamp(lease.start, UTC)}")
     crane = next(
         effect.resource for effect in booking.effects if isinstance(effect, ExternalCommand)
     )
@@ -91,17 +91,17 @@ def complete_booking(client: Client, booking: DecisionEffects, terminal: str, ve
     print(f"The command for {crane} is {status.state}")
     if status.state == "REFUSED":
         print(f"Reason: {status.refusals[0].reason}")
-        cancel_call(client, booking.decision, terminal, vessel)
+        cancel_call(client, booking.decision, holder)
     return status.state == "EXECUTED"
 
 
 def plan_call(
-    client: Client, decision: DecisionId, terminal: str, vessel: str, arrival: datetime
+    client: Client, decision: DecisionId, terminal: str, holder: str, arrival: datetime
 ) -> bool:
     booking = client.look_up_effects(decision)
     if booking.outcome != "UNDECIDED":
         print("Taking over the decision of an earlier run.")
-    elif leases := find_leases(client, terminal, vessel, arrival):
+    elif leases := find_leases(client, terminal, holder, arrival):
         commit_best_lease(client, decision, terminal, leases)
         booking = client.look_up_effects(decision)
     else:
@@ -111,22 +111,22 @@ def plan_call(
         print("This call was cancelled. A new booking needs a new name.")
         return False
     print(booking.outcome)
-    return booking.is_committed and complete_booking(client, booking, terminal, vessel)
+    return booking.is_committed and complete_booking(client, booking, holder)
 
 
-def release_leases(client: Client, home: str, terminal: str, vessel: str) -> bool:
-    """Releases the vessel's current leases. Returns False if one has changed since the snapshot."""
-    leases = client.list_leases(f"{terminal}/", vessel).items
+def release_leases(client: Client, home: str, holder: str) -> bool:
+    """Releases the call's leases in all terminals. Returns False if one has changed meanwhile."""
+    leases = client.list_leases("", holder).items
     if not leases:
         return True
-    releases = [ReleaseLease(lease.resource, lease.start, vessel, lease.end) for lease in leases]
+    releases = [ReleaseLease(lease.resource, lease.start, holder, lease.end) for lease in leases]
     # A new name lets another run succeed after a rejection.
     outcome = client.commit(DecisionId(home, f"release-{uuid.uuid4().hex}"), [releases])
     print(f"Release of {', '.join(lease.resource for lease in leases)}: {outcome.outcome}")
     return outcome.is_committed
 
 
-def cancel_call(client: Client, decision: DecisionId, terminal: str, vessel: str) -> bool:
+def cancel_call(client: Client, decision: DecisionId, holder: str) -> bool:
     # The abort keeps a planner that is still choosing from committing afterward.
     outcome = client.abort(decision)
     if not outcome.is_committed:
@@ -137,9 +137,7 @@ def cancel_call(client: Client, decision: DecisionId, terminal: str, vessel: str
     for effect in compensation.skipped_effects:
         print(f"A later decision has changed {effect.resource}, so that lease was skipped.")
     # The compensation does not cover a lease that a later decision has moved or extended.
-    return compensation.status == "REVERSED" and release_leases(
-        client, decision.home, terminal, vessel
-    )
+    return compensation.status == "REVERSED" and release_leases(client, decision.home, holder)
 
 
 def main() -> int:
@@ -156,12 +154,14 @@ def main() -> int:
     arguments = parser.parse_args()
     terminal, vessel = arguments.terminal, arguments.vessel
     decision = DecisionId(f"{terminal}/quay-1", f"call-{vessel}")
+    # The holder names the call, which a later decision may move to another terminal.
+    holder = f"{vessel}@{terminal}"
     try:
         with Client(Gateway.from_token_file(arguments.url, arguments.token_file)) as client:
             if arguments.cancel:
-                is_success = cancel_call(client, decision, terminal, vessel)
+                is_success = cancel_call(client, decision, holder)
             else:
-                is_success = plan_call(client, decision, terminal, vessel, arguments.arrival)
+                is_success = plan_call(client, decision, terminal, holder, arguments.arrival)
     except (FencelineError, OSError, ValueError) as error:
         print(f"berth_planner: {error}", file=sys.stderr)
         return 1

@@ -48,7 +48,7 @@ class BerthPlannerTest(unittest.TestCase):
         account = "T02/finance/carrier-1"
         self.run_planner("--terminal T02 aurora", 0, "COMMITTED")
 
-        expected_texts = ["Taking over", "aurora has T02/quay-1/berth-1", "EXECUTED"]
+        expected_texts = ["Taking over", "aurora@T02 has T02/quay-1/berth-1", "EXECUTED"]
         self.run_planner("--terminal T02 aurora", 0, *expected_texts, gateway_index=1)
         self.assertEqual(self.client.read_resource(account).balance, -125_000)
         self.run_planner("--terminal T02 --cancel aurora", 0, "REVERSED", gateway_index=1)
@@ -56,18 +56,18 @@ class BerthPlannerTest(unittest.TestCase):
         self.run_planner("--terminal T02 early", 1, "was cancelled")
 
         self.assertEqual(self.client.read_resource(account).balance, 0)
-        self.assertEqual(self.client.list_leases("T02/", "aurora").items, [])
+        self.assertEqual(self.client.list_leases("T02/", "aurora@T02").items, [])
 
-    def test_releases_the_current_lease_of_a_moved_booking(self) -> None:
+    def test_releases_the_current_lease_of_a_booking_moved_to_another_terminal(self) -> None:
         self.run_planner("--terminal T02 moved", 0, "COMMITTED")
-        (lease,) = self.client.list_leases("T02/", "moved").items
+        (lease,) = self.client.list_leases("", "moved@T02").items
         move: Branch = [
-            ReleaseLease(lease.resource, lease.start, "moved", lease.end),
-            AcquireLease("T02/quay-9/berth-9", lease.start, lease.end, "moved"),
+            ReleaseLease(lease.resource, lease.start, lease.holder, lease.end),
+            AcquireLease("T01/quay-9/berth-9", lease.start, lease.end, lease.holder),
         ]
         self.assertTrue(self.client.commit(create_decision("T02/quay-1"), [move]).is_committed)
 
         self.run_planner("--terminal T02 --cancel moved", 0, "REVERSED")
 
-        self.assertEqual(self.client.list_leases("T02/", "moved").items, [])
+        self.assertEqual(self.client.list_leases("", "moved@T02").items, [])
         self.assertEqual(self.client.read_resource("T02/finance/carrier-1").balance, 0)

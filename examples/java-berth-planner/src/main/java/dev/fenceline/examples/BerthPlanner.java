@@ -178,7 +178,7 @@ public final class BerthPlanner {
 
   /** Releases the current leases of {@code call}, and returns whether that has committed. */
   private static boolean releaseLeases(FencelineClient client, String call) {
-    ReadSnapshot snapshot = client.openReadSnapshot(ResourceSelection.ofPrefix("T01/")).join();
+    ReadSnapshot snapshot = client.openReadSnapshot(ResourceSelection.ofPrefix("")).join();
     List<Effect> releases = new ArrayList<>();
     for (PageRequest request = PageRequest.FIRST; request != null; ) {
       SnapshotPage<ReadSnapshot.HeldLease> page =
