@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,12 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
   }
 
   /**
-   * A snapshot's cursor may name other groups than {@code groups}, and only common ones count.
-   * Another cursor may precede the groups from {@code firstAddedGroup} on, which then start at
-   * their first block.
+   * A snapshot's cursor may name other groups than {@code groups}, of which those that {@code
+   * isNeeded} selects count too. Another cursor may precede the groups from {@code firstAddedGroup}
+   * on, which then start at their first block.
    */
-  static Cursor parseCursor(String text, List<Integer> groups, int firstAddedGroup) {
+  static Cursor parseCursor(
+      String text, List<Integer> groups, int firstAddedGroup, IntPredicate isNeeded) {
     if (text.equals("now")) {
       return new Cursor(groups, List.of(), null);
     }
@@ -50,7 +52,9 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
       named =
           snapshot == null
               ? Arrays.stream(text.split(",", -1)).map(Position::parseText).toList().stream()
-              : snapshot.positions().stream().filter(each -> groups.contains(each.getGroup()));
+              : snapshot.positions().stream()
+                  .filter(
+                      each -> groups.contains(each.getGroup()) || isNeeded.test(each.getGroup()));
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
           "cursor %s must be now, start, the id of an event or the cursor of a snapshot"

@@ -25,9 +25,27 @@ final class WatchedGroups {
   }
 
   Cursor parseCursor(String text) {
-    Cursor cursor = Cursor.parseCursor(text, listGroups(), config.getOriginalGroupCount());
+    Cursor cursor =
+        Cursor.parseCursor(text, listGroups(), config.getOriginalGroupCount(), this::isNeeded);
     cursor.groups().forEach(this::checkGrant);
     return cursor;
+  }
+
+  /**
+   * Returns whether the watch follows a group that a snapshot's cursor names, but the selection
+   * lacks. The snapshot may be of a terminal or grant that this gateway has yet to learn.
+   */
+  private boolean isNeeded(int group) {
+    if (prefix.contains("/")) {
+      return false;
+    }
+    if (group >= config.groupCount() || !config.isGrantedGroup(coordinator, group)) {
+      throw Problem.fromCode(
+          "UNAVAILABLE",
+          "the cursor names group=%d, for which %s has no grant in membership generation=%d. Retry if this gateway lacks a later change, or else name a terminal"
+              .formatted(group, coordinator, config.getGeneration()));
+    }
+    return true;
   }
 
   /** Returns the start of each added group that the selection has gained since the last call. */
@@ -39,10 +57,12 @@ final class WatchedGroups {
     List<Integer> earlierGroups = listGroups();
     config = latest;
     List<Integer> newGroups =
-        listGroups().stream()
-            .filter(group -> group >= config.getOriginalGroupCount())
-            .filter(group -> !earlierGroups.contains(group))
-            .toList();
+        listGroups().stream().filter(group -> !earlierGroups.contains(group)).toList();
+    if (newGroups.stream().anyMatch(group -> group < config.getOriginalGroupCount())) {
+      throw new IllegalArgumentException(
+          "prefix %s now also selects the groups %s, which the cursor lacks; open a new stream"
+              .formatted(Names.quote(prefix), newGroups));
+    }
     newGroups.forEach(this::checkGrant);
     return newGroups.stream().map(Position::createStart).toList();
   }

@@ -177,7 +177,8 @@ class WatchHubTest {
         "/events",
         request ->
             hub.openWatch(
-                Cursor.parseCursor(request.parseQuery().getText("cursor", "start"), List.of(0), 1),
+                Cursor.parseCursor(
+                    request.parseQuery().getText("cursor", "start"), List.of(0), 1, _ -> false),
                 new EffectFilter("", null),
                 List::of));
     server =

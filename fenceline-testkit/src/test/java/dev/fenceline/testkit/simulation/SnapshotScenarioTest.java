@@ -149,6 +149,46 @@ final class SnapshotScenarioTest {
   }
 
   @Test
+  void waitsForAGroupThatHasYetToApplyANewTerminal() {
+    startCluster(ClusterPlan.createDefault(2));
+    commitEffects(0, createLine(0, -2));
+    openSnapshot(TERMINAL);
+    Runnable stopDropping =
+        scenario.dropFrames(
+            (sender, _, frame) ->
+                sender.isReplicaOf(1) && frame.getConsensus().getPrepareVotesCount() > 0);
+    addTerminal("T02");
+
+    var snapshot = startSnapshot(ResourceSelection.ofPrefix(""));
+    cluster.runFor(Duration.ofMillis(200));
+    stopDropping.run();
+
+    assertThat(scenario.awaitResult(snapshot))
+        .extracting(ResourceState::balance)
+        .containsExactly(-2L);
+  }
+
+  @Test
+  void expiresAPageTokenOnceThePrefixSelectsAnotherTerminal() {
+    startCluster(ClusterPlan.createDefault(2));
+    commitEffects(0, createLine(0, -5), createLine(1, 5));
+    var selection = ResourceSelection.ofPrefix("");
+    var first = new PageRequest(1, Optional.empty());
+    String token =
+        scenario
+            .awaitResult(openSnapshot(selection).listResources(TimeWindow.ALL, first))
+            .nextPageToken()
+            .orElseThrow();
+    addTerminal("T00");
+
+    ReadSnapshot resumed =
+        cluster.getCoordinator(1).getClient().resumeReadSnapshot(selection, token);
+
+    assertThatThrownBy(() -> resumed.listResources(TimeWindow.ALL, first.withToken(token)))
+        .hasMessageStartingWith("SNAPSHOT_EXPIRED");
+  }
+
+  @Test
   void ordersALaterCommitOfAnIdleGroupAfterTheSnapshot() {
     startCluster(ClusterPlan.createDefault(2));
     moveClocks(0, 1_500);
@@ -393,6 +433,17 @@ final class SnapshotScenarioTest {
     var id = new DecisionId(ClusterPlan.getZone(homeGroup), Scenario.createId(name).date(), name);
     return scenario.awaitCommit(
         cluster.getCoordinator(0).launch(id, List.of(Branch.of(effects))).commit(Scenario.TIMEOUT));
+  }
+
+  /** Adds a terminal in group 1, and waits until coordinator 1 has learned it. */
+  private void addTerminal(String name) {
+    var terminal = TerminalAddition.newBuilder().setName(name).addGroups(1).addCoordinators(1);
+    new MembershipOperator(cluster)
+        .submitChange(MembershipChange.newBuilder().setTerminal(terminal));
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "coordinator 1 has learned " + name,
+        () -> cluster.getCoordinator(1).getClient().getConfig().terminals().containsKey(name));
   }
 
   private ReadSnapshot openSnapshot(ResourceSelection selection) {

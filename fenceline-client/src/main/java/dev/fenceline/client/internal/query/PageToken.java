@@ -13,19 +13,38 @@ import java.util.zip.CRC32C;
  * Where a query of a snapshot continues. It holds all state of the query, so any client can use it.
  * Replicas check the timestamp and the grants, so a forged token reveals nothing.
  *
+ * @param segmentChecksum detects a membership change that has shifted the segments
  * @param checksum detects a damaged token, and one of another query
  */
-record PageToken(SnapshotCursor cursor, int segmentIndex, ScanPosition start, long checksum) {
-  private static final int FIELD_COUNT = 4;
+record PageToken(
+    SnapshotCursor cursor,
+    int segmentIndex,
+    ScanPosition start,
+    int segmentChecksum,
+    int checksum) {
+  private static final int FIELD_COUNT = 5;
 
   /** {@code queryBytes} describes the selection and the parameters. */
   static PageToken createToken(
-      SnapshotCursor cursor, int segmentIndex, ScanPosition start, ByteString queryBytes) {
+      SnapshotCursor cursor,
+      int segmentIndex,
+      ScanPosition start,
+      int segmentChecksum,
+      ByteString queryBytes) {
+    ByteString fields =
+        ByteString.copyFromUtf8(cursor + " " + segmentIndex + " " + segmentChecksum);
+    int checksum = computeChecksum(fields.concat(start.toByteString()).concat(queryBytes));
+    return new PageToken(cursor, segmentIndex, start, segmentChecksum, checksum);
+  }
+
+  static int computeChecksum(ByteString bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update((cursor + " " + segmentIndex).getBytes(StandardCharsets.UTF_8));
-    checksum.update(start.toByteArray());
-    checksum.update(queryBytes.toByteArray());
-    return new PageToken(cursor, segmentIndex, start, checksum.getValue());
+    checksum.update(bytes.toByteArray());
+    return (int) checksum.getValue();
+  }
+
+  boolean isOfQuery(ByteString queryBytes) {
+    return equals(createToken(cursor, segmentIndex, start, segmentChecksum, queryBytes));
   }
 
   static PageToken parseText(String text) {
@@ -39,7 +58,8 @@ record PageToken(SnapshotCursor cursor, int segmentIndex, ScanPosition start, lo
           SnapshotCursor.parseText(new String(decoder.decode(fields[0]), StandardCharsets.UTF_8)),
           Integer.parseInt(fields[1]),
           ScanPosition.parseFrom(decoder.decode(fields[2])),
-          Long.parseLong(fields[3]));
+          Integer.parseUnsignedInt(fields[3]),
+          Integer.parseUnsignedInt(fields[4]));
     } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
       throw new IllegalArgumentException(
           "page token " + Names.quote(text) + " is not the next_page_token of a page", exception);
@@ -53,6 +73,7 @@ record PageToken(SnapshotCursor cursor, int segmentIndex, ScanPosition start, lo
         encoder.encodeToString(cursor.toString().getBytes(StandardCharsets.UTF_8)),
         Integer.toString(segmentIndex),
         encoder.encodeToString(start.toByteArray()),
-        Long.toString(checksum));
+        Integer.toUnsignedString(segmentChecksum),
+        Integer.toUnsignedString(checksum));
   }
 }

@@ -23,6 +23,7 @@ import dev.fenceline.protocol.wire.ScanQuery;
 import dev.fenceline.protocol.wire.ScanRequest;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,7 @@ final class ScanCall extends PendingCall<ScanAnswer> {
   private final int group;
   private final ScanQuery query;
   private final int requiredCount;
+  private final BooleanSupplier expectsGrant;
   private final ScanExchange exchange = new ScanExchange();
   private final @Nullable ByteString[] digests = new ByteString[Quorums.GROUP_SIZE];
   private final Map<ByteString, ByteString> answersByDigest = new HashMap<>();
@@ -109,6 +111,12 @@ final class ScanCall extends PendingCall<ScanAnswer> {
   private boolean isOverdue;
 
   ScanCall(GroupSessions sessions, int group, ScanQuery query) {
+    this(sessions, group, query, () -> false);
+  }
+
+  /** While {@code expectsGrant} holds, a denial means that the group has yet to apply the grant. */
+  ScanCall(GroupSessions sessions, int group, ScanQuery query, BooleanSupplier expectsGrant) {
+    this.expectsGrant = expectsGrant;
     this.sessions = sessions;
     this.group = group;
     this.query = query;
@@ -222,7 +230,9 @@ final class ScanCall extends PendingCall<ScanAnswer> {
   }
 
   private void addRefusal(int replicaIndex, Refusal refusal) {
-    if (refusal.getCode() != ErrorCode.UNAVAILABLE) {
+    boolean isBehind =
+        refusal.getCode() == ErrorCode.PERMISSION_DENIED && expectsGrant.getAsBoolean();
+    if (refusal.getCode() != ErrorCode.UNAVAILABLE && !isBehind) {
       refusedMask |= 1 << replicaIndex;
       if (refusals.addRefusal(replicaIndex, refusal)) {
         confirmedRefusal = refusal;

@@ -8,6 +8,7 @@ import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.decision.BranchEncoder;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Chooses the timestamps of snapshots. models/snapshot_time.pml checks the steps. */
@@ -57,17 +59,18 @@ public final class SnapshotOpener {
         (group, groupSegments) ->
             times.put(
                 group,
-                passBarriers(groupSegments)
+                passBarriers(selection, groupSegments)
                     .thenCompose(unused -> readTime(group, TimestampProof.getDefaultInstance()))));
     CompletableFuture<ReadSnapshot> opened =
         awaitAll(times.values())
             .thenCompose(unused -> raiseClocks(times))
-            .thenApply(cursor -> new SnapshotReader(dispatcher, sessions, segments, cursor));
+            .thenApply(
+                cursor -> new SnapshotReader(dispatcher, sessions, selection, segments, cursor));
     if (!ScanSegment.dependsOnMembership(selection)) {
       return opened;
     }
     return opened
-        .thenCompose(unused -> learnMembership(segmentsByGroup.values()))
+        .thenCompose(unused -> learnMembership(selection, segmentsByGroup.values()))
         .thenCompose(
             unused ->
                 splitSelection(selection).equals(segments) ? opened : openSnapshot(selection));
@@ -78,13 +81,19 @@ public final class SnapshotOpener {
    * clocks. One faulty replica can relay a certificate, but a barrier's quorum includes an honest
    * signer, which sends its changes before its answer.
    */
-  private CompletableFuture<Void> learnMembership(Collection<List<ScanSegment>> groupSegments) {
-    return awaitAll(groupSegments.stream().map(segments -> passBarrier(segments.get(0))).toList());
+  private CompletableFuture<Void> learnMembership(
+      ResourceSelection selection, Collection<List<ScanSegment>> groupSegments) {
+    return awaitAll(
+        groupSegments.stream().map(segments -> passBarrier(selection, segments.get(0))).toList());
   }
 
   public ReadSnapshot resumeSnapshot(ResourceSelection selection, String pageToken) {
     return new SnapshotReader(
-        dispatcher, sessions, splitSelection(selection), PageToken.parseText(pageToken).cursor());
+        dispatcher,
+        sessions,
+        selection,
+        splitSelection(selection),
+        PageToken.parseText(pageToken).cursor());
   }
 
   private List<ScanSegment> splitSelection(ResourceSelection selection) {
@@ -99,18 +108,36 @@ public final class SnapshotOpener {
     return segments;
   }
 
-  private CompletableFuture<Void> passBarriers(List<ScanSegment> segments) {
+  private CompletableFuture<Void> passBarriers(
+      ResourceSelection selection, List<ScanSegment> segments) {
     int count = Math.min(segments.size(), BARRIER_WINDOW);
     CompletableFuture<Void> passed =
-        awaitAll(segments.stream().limit(count).map(this::passBarrier).toList());
+        awaitAll(
+            segments.stream()
+                .limit(count)
+                .map(segment -> passBarrier(selection, segment))
+                .toList());
     return count == segments.size()
         ? passed
-        : passed.thenCompose(unused -> passBarriers(segments.subList(count, segments.size())));
+        : passed.thenCompose(
+            unused -> passBarriers(selection, segments.subList(count, segments.size())));
   }
 
-  private CompletableFuture<ScanAnswer> passBarrier(ScanSegment segment) {
+  private CompletableFuture<ScanAnswer> passBarrier(
+      ResourceSelection selection, ScanSegment segment) {
     ScanQuery query = ScanQuery.newBuilder().setSelection(segment.selection()).build();
-    return dispatcher.startCall(new ScanCall(sessions, segment.group(), query));
+    // The caller has not named such a terminal, so it cannot know that its addition is under way.
+    BooleanSupplier expectsGrant =
+        () -> ScanSegment.dependsOnMembership(selection) && isGranted(segment);
+    return dispatcher.startCall(new ScanCall(sessions, segment.group(), query, expectsGrant));
+  }
+
+  private boolean isGranted(ScanSegment segment) {
+    return environment
+        .config()
+        .isGranted(
+            environment.keyring().getPrincipal(),
+            Names.getTerminal(segment.selection().getPrefix()));
   }
 
   private CompletableFuture<TimestampProof> readTime(int group, TimestampProof minimum) {

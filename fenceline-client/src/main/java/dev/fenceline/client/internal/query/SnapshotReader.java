@@ -1,8 +1,10 @@
 package dev.fenceline.client.internal.query;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.PageRequest;
 import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.SnapshotPage;
 import dev.fenceline.client.TimeWindow;
@@ -56,20 +58,26 @@ final class SnapshotReader implements ReadSnapshot {
       this.filter = filter;
       ByteString bytes =
           ByteString.copyFromUtf8(window.start() + " " + window.end() + " " + parameters);
-      for (ScanSegment segment : segments) {
-        bytes = bytes.concat(segment.selection().toByteString());
-      }
-      this.queryBytes = bytes;
+      this.queryBytes =
+          bytes.concat(
+              selection instanceof ResourceSelection.Prefix prefix
+                  ? ByteString.copyFromUtf8(" " + prefix.prefix())
+                  : segmentBytes);
       page.token().map(PageToken::parseText).ifPresent(this::continueAt);
     }
 
     private void continueAt(PageToken token) {
       segmentIndex = token.segmentIndex();
       start = token.start();
+      if (token.isOfQuery(queryBytes) && token.segmentChecksum() != segmentChecksum) {
+        throw new FencelineException(
+            FencelineException.Code.SNAPSHOT_EXPIRED,
+            "the selection has other terminals than at the first page; open a new snapshot");
+      }
       if (!token.equals(createToken()) || segmentIndex < 0 || segmentIndex >= segments.size()) {
         throw new IllegalArgumentException(
             "the page token is damaged or belongs to another query; repeat the parameters of the"
-                + " first page, which must select the same terminals");
+                + " first page");
       }
     }
 
@@ -150,23 +158,32 @@ final class SnapshotReader implements ReadSnapshot {
     }
 
     private PageToken createToken() {
-      return PageToken.createToken(cursor, segmentIndex, start, queryBytes);
+      return PageToken.createToken(cursor, segmentIndex, start, segmentChecksum, queryBytes);
     }
   }
 
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
+  private final ResourceSelection selection;
   private final List<ScanSegment> segments;
+  private final ByteString segmentBytes;
+  private final int segmentChecksum;
   private final SnapshotCursor cursor;
 
   SnapshotReader(
       Dispatcher dispatcher,
       GroupSessions sessions,
+      ResourceSelection selection,
       List<ScanSegment> segments,
       SnapshotCursor cursor) {
     this.dispatcher = dispatcher;
     this.sessions = sessions;
+    this.selection = selection;
     this.segments = segments;
+    segmentBytes =
+        ByteString.copyFrom(
+            segments.stream().map(segment -> segment.selection().toByteString()).toList());
+    segmentChecksum = PageToken.computeChecksum(segmentBytes);
     this.cursor = cursor;
   }
 
