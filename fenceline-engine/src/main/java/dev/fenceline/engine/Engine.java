@@ -198,6 +198,16 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public long getTimestamp() {
+    return state.clock.getTimestamp();
+  }
+
+  @Override
+  public double getQuotaUse() {
+    return state.quotas.getUse();
+  }
+
+  @Override
   public int getReservationCount() {
     return state.reservations.listAttempts().size();
   }
@@ -312,6 +322,11 @@ public final class Engine implements StateMachine {
   @Override
   public long getPrunedSequence() {
     return state.retention.getPrunedSequence();
+  }
+
+  @Override
+  public long getHeldSequence() {
+    return state.retention.getHeldSequence();
   }
 
   @Override

@@ -110,7 +110,7 @@ final class GroupState {
       authorizer.applyConfig(groupConfig);
     }
 
-    clock = new GroupClock(config, group, row.getClock());
+    clock = new GroupClock(authorizer.getAppliedConfig(), group, row.getClock());
     retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
 
     zoneMoves = new ZoneMoveRows(reader, new WriteBuffer(reader, hashSeed));
@@ -309,6 +309,7 @@ final class GroupState {
 
   private void applyConfig(GroupConfig newConfig) {
     authorizer.applyConfig(newConfig);
+    clock.applyConfig(authorizer.getAppliedConfig());
     retention.setConsumers(authorizer.listConsumers());
     groupConfig = newConfig;
     isConfigChanged = true;

@@ -178,6 +178,12 @@ public interface StateMachine {
 
   int getReservationCount();
 
+  /** Returns the highest used share of any limit on reservations. */
+  double getQuotaUse();
+
+  /** Returns the hybrid clock: at least every timestamp that the group has issued. */
+  long getTimestamp();
+
   /** Lists the last restore of each other group whose lost blocks this group refuses. */
   List<RestoreStart> listVoidedHistories();
 
@@ -232,4 +238,7 @@ public interface StateMachine {
 
   /** Returns the block at which a forward clock jump paused pruning, or 0. */
   long getPruningPausedAtSequence();
+
+  /** Returns the position that pruning keeps for a removed shard, or {@link Long#MAX_VALUE}. */
+  long getHeldSequence();
 }

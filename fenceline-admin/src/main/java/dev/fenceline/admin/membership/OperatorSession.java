@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,24 @@ public final class OperatorSession implements AutoCloseable {
     }
   }
 
+  /**
+   * Like {@link #fetchChanges} with the lock. If no group has 5 replicas that answer, as before a
+   * restore, it adopts the changes of the remaining ones, and the session signs without the lock.
+   */
+  public void fetchAvailableChanges() throws IOException, InterruptedException {
+    if (readQuorumStatuses(StatusRequest.getDefaultInstance()).isEmpty()) {
+      directory = directory.withConfig(node.getEnvironment().config());
+      directory.saveClusterFile();
+    } else {
+      fetchChanges(true);
+    }
+  }
+
+  /** Returns once each replica that answers has received all changes. */
+  public void flushChanges() {
+    var _ = readQuorumStatuses(StatusRequest.getDefaultInstance());
+  }
+
   private List<Map<Integer, ReplicaStatus>> waitForQuorumStatuses(StatusRequest request)
       throws IOException, InterruptedException {
     return waitUntil(
@@ -193,9 +212,15 @@ public final class OperatorSession implements AutoCloseable {
    */
   public void publishChange(MembershipChange.Builder change, @Nullable MemberSecrets secrets)
       throws IOException {
+    publishChangeWithKeys(change, secrets == null ? List.of() : List.of(secrets));
+  }
+
+  /** Like {@link #publishChange}, for a change that introduces the keys of several members. */
+  public void publishChangeWithKeys(MembershipChange.Builder change, List<MemberSecrets> secrets)
+      throws IOException {
     ClusterConfig changed = checkChange(change);
-    if (secrets != null) {
-      StagedKeys.stageKeys(directory, secrets);
+    for (MemberSecrets memberSecrets : secrets) {
+      StagedKeys.stageKeys(directory, memberSecrets);
     }
     boolean hasNewOperatorKey =
         changed.log().isRetired(getConfig().getPublicKey(Principal.OPERATOR));
@@ -234,10 +259,16 @@ public final class OperatorSession implements AutoCloseable {
 
   /** Waits until 5 replicas of every group have applied all changes. */
   public void waitUntilApplied() throws IOException, InterruptedException {
+    waitUntilApplied(_ -> true);
+  }
+
+  /** Like {@link #waitUntilApplied()}, for the groups that {@code isAwaited} selects. */
+  public void waitUntilApplied(IntPredicate isAwaited) throws IOException, InterruptedException {
     int generation = getConfig().getGeneration();
     long startNanos = System.nanoTime();
     Map<Integer, CompletableFuture<Map<Integer, ReplicaStatus>>> pendingGroups = new TreeMap<>();
     IntStream.range(0, getConfig().groupCount())
+        .filter(isAwaited)
         .forEach(group -> pendingGroups.put(group, readStatuses(group)));
     waitUntil(
         () -> {

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.cluster;
 
 import dev.fenceline.cli.membership.FinalizeUpgradeCommand;
+import dev.fenceline.cli.membership.SetSitesCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the commands that create and run a cluster. */
@@ -14,9 +15,11 @@ import picocli.CommandLine.Command;
       StopCommand.class,
       StatusCommand.class,
       HealthCommand.class,
+      TargetsCommand.class,
       PrepareRestartCommand.class,
       UpgradeStatusCommand.class,
       FinalizeUpgradeCommand.class,
-      ReplaceHostCommand.class
+      ReplaceHostCommand.class,
+      SetSitesCommand.class
     })
 public final class ClusterCommand {}

@@ -3,9 +3,11 @@ package dev.fenceline.gateway.effects;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.protocol.Names;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +32,13 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
     return text.contains("@");
   }
 
-  /** A snapshot's cursor may name other groups than {@code groups}, and only common ones count. */
-  static Cursor parseCursor(String text, List<Integer> groups) {
+  /**
+   * A snapshot's cursor may name other groups than {@code groups}, of which those that {@code
+   * isNeeded} selects count too. Another cursor may precede the groups from {@code firstAddedGroup}
+   * on, which then start at their first block.
+   */
+  static Cursor parseCursor(
+      String text, List<Integer> groups, int firstAddedGroup, IntPredicate isNeeded) {
     if (text.equals("now")) {
       return new Cursor(groups, List.of(), null);
     }
@@ -45,14 +52,24 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
       named =
           snapshot == null
               ? Arrays.stream(text.split(",", -1)).map(Position::parseText).toList().stream()
-              : snapshot.positions().stream().filter(each -> groups.contains(each.getGroup()));
+              : snapshot.positions().stream()
+                  .filter(
+                      each -> groups.contains(each.getGroup()) || isNeeded.test(each.getGroup()));
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
           "cursor %s must be now, start, the id of an event or the cursor of a snapshot"
               .formatted(Names.quote(text)),
           exception);
     }
-    List<Position> positions = named.sorted(Comparator.comparingInt(Position::getGroup)).toList();
+    List<Position> positions = new ArrayList<>(named.toList());
+    for (int group : groups) {
+      if (snapshot == null
+          && group >= firstAddedGroup
+          && positions.stream().noneMatch(position -> position.getGroup() == group)) {
+        positions.add(Position.createStart(group));
+      }
+    }
+    positions.sort(Comparator.comparingInt(Position::getGroup));
     List<Integer> namedGroups = positions.stream().map(Position::getGroup).toList();
     if (snapshot == null ? !namedGroups.equals(groups) : namedGroups.isEmpty()) {
       throw new IllegalArgumentException(

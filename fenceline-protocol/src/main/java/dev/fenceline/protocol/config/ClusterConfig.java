@@ -54,6 +54,7 @@ public record ClusterConfig(
    * @param grantedTerminals the terminals on which a coordinator may act
    * @param consumedGroups the groups that a consumer streams, and whose pruning waits for it
    * @param retiredPublicKeys the operator's earlier keys, which verify only accepted restores
+   * @param site the set of hosts that can fail together with {@code host}, or empty if unknown
    */
   public record Member(
       ByteString publicKey,
@@ -62,7 +63,8 @@ public record ClusterConfig(
       int metricsPort,
       Set<String> grantedTerminals,
       List<Integer> consumedGroups,
-      List<ByteString> retiredPublicKeys) {
+      List<ByteString> retiredPublicKeys,
+      String site) {
     public Member(
         ByteString publicKey,
         String host,
@@ -70,12 +72,19 @@ public record ClusterConfig(
         int metricsPort,
         Set<String> grantedTerminals,
         List<Integer> consumedGroups) {
-      this(publicKey, host, port, metricsPort, grantedTerminals, consumedGroups, List.of());
+      this(publicKey, host, port, metricsPort, grantedTerminals, consumedGroups, List.of(), "");
     }
 
     public Member withPublicKey(ByteString newKey) {
       return new Member(
-          newKey, host, port, metricsPort, grantedTerminals, consumedGroups, retiredPublicKeys);
+          newKey,
+          host,
+          port,
+          metricsPort,
+          grantedTerminals,
+          consumedGroups,
+          retiredPublicKeys,
+          site);
     }
 
     public Member withAddress(String newHost, int newPort, int newMetricsPort) {
@@ -86,11 +95,25 @@ public record ClusterConfig(
           newMetricsPort,
           grantedTerminals,
           consumedGroups,
-          retiredPublicKeys);
+          retiredPublicKeys,
+          site);
+    }
+
+    public Member withSite(String newSite) {
+      return new Member(
+          publicKey,
+          host,
+          port,
+          metricsPort,
+          grantedTerminals,
+          consumedGroups,
+          retiredPublicKeys,
+          newSite);
     }
 
     public Member withAccess(Set<String> terminals, List<Integer> groups) {
-      return new Member(publicKey, host, port, metricsPort, terminals, groups, retiredPublicKeys);
+      return new Member(
+          publicKey, host, port, metricsPort, terminals, groups, retiredPublicKeys, site);
     }
   }
 
@@ -160,6 +183,28 @@ public record ClusterConfig(
     return log.getGeneration();
   }
 
+  /** Returns the number of groups that {@code cluster init} created. */
+  public int getOriginalGroupCount() {
+    return groupCount - log.getAddedGroupCount();
+  }
+
+  /** Returns the number of groups that can hold zones: all, or all but an unfinished addition. */
+  public int getActiveGroupCount() {
+    return getOriginalGroupCount() + log.getActivatedGroupCount();
+  }
+
+  /**
+   * Returns the modulus by which a commit timestamp is congruent to the group that issues it.
+   * Doubling only narrows a group's residue class, so the groups need not switch simultaneously.
+   */
+  public int getTimestampModulus() {
+    int modulus = getOriginalGroupCount();
+    while (modulus < groupCount) {
+      modulus *= 2;
+    }
+    return modulus;
+  }
+
   /** Returns the current key of {@code principal}, or no bytes if it is not a member. */
   public ByteString getPublicKey(Principal principal) {
     Member member = members.get(principal);
@@ -226,6 +271,11 @@ public record ClusterConfig(
         .forEach(terminal -> getShardMap().listUsedGroups(terminal).forEach(neighbors::set));
     neighbors.clear(group);
     return neighbors;
+  }
+
+  /** Returns whether {@code group} has had a zone, or has been the target of a move. */
+  public boolean isGroupUsed(int group) {
+    return streamTerminals(group).findAny().isPresent();
   }
 
   private Stream<String> streamTerminals(int group) {

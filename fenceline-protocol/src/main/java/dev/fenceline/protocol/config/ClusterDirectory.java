@@ -2,6 +2,7 @@ package dev.fenceline.protocol.config;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.crypto.CertificateAuthority;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.Pem;
@@ -201,6 +202,11 @@ public final class ClusterDirectory {
     return getKeyDirectory().resolve("certificate-authority.pem");
   }
 
+  public CertificateAuthority loadAuthority() {
+    return parseKeyFile(
+        getAuthorityKeyFile(), key -> new CertificateAuthority(config.certificateAuthority(), key));
+  }
+
   public Path getSigningKeyFile(Principal principal) {
     return getKeyDirectory().resolve(principal + ".signing.pem");
   }
@@ -212,6 +218,11 @@ public final class ClusterDirectory {
 
   public Path getGatewayTokenFile(Principal coordinator) {
     return getKeyDirectory().resolve(coordinator + ".token");
+  }
+
+  /** Returns the gateway's file of named tokens, which only an operator creates. */
+  public Path getNamedTokensFile(Principal coordinator) {
+    return getKeyDirectory().resolve(coordinator + ".tokens.json");
   }
 
   /** Returns false for the retired keys that a replaced member has left on its old host too. */
@@ -281,6 +292,12 @@ public final class ClusterDirectory {
             getGatewayTokenFile(member),
             bundle.getGatewayTokenFile(member),
             StandardCopyOption.COPY_ATTRIBUTES);
+        if (Files.exists(getNamedTokensFile(member))) {
+          Files.copy(
+              getNamedTokensFile(member),
+              bundle.getNamedTokensFile(member),
+              StandardCopyOption.COPY_ATTRIBUTES);
+        }
       }
     }
     ConfigFiles.syncKeys(bundle);

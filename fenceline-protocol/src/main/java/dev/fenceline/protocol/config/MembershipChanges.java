@@ -8,10 +8,12 @@ import dev.fenceline.protocol.config.ClusterConfig.Terminal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.GroupAddition;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MemberEntry;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.SiteAssignment;
 import dev.fenceline.protocol.wire.TerminalAddition;
 import dev.fenceline.protocol.wire.VersionChange;
 import java.util.ArrayList;
@@ -33,20 +35,25 @@ public final class MembershipChanges {
       ClusterConfig config, Principal principal, @Nullable Member member) {
     MemberChange.Builder change = MemberChange.newBuilder().setPrincipal(principal.encode());
     if (member != null) {
-      change
-          .getEntryBuilder()
-          .setPublicKey(member.publicKey())
-          .setHost(member.host())
-          .setPort(member.port())
-          .setMetricsPort(member.metricsPort())
-          .addAllTerminals(new TreeSet<>(member.grantedTerminals()))
-          .addAllGroups(member.consumedGroups());
+      change.setEntry(createEntry(member));
     }
     ByteString previousKey = config.getPublicKey(principal);
     if (!previousKey.equals(change.getEntry().getPublicKey())) {
       change.setRetiredPublicKey(previousKey);
     }
     return MembershipChange.newBuilder().setMember(change);
+  }
+
+  static MemberEntry createEntry(Member member) {
+    return MemberEntry.newBuilder()
+        .setPublicKey(member.publicKey())
+        .setHost(member.host())
+        .setSite(member.site())
+        .setPort(member.port())
+        .setMetricsPort(member.metricsPort())
+        .addAllTerminals(new TreeSet<>(member.grantedTerminals()))
+        .addAllGroups(member.consumedGroups())
+        .build();
   }
 
   /** Returns the change that records an accepted restore of {@code group}. */
@@ -99,14 +106,18 @@ public final class MembershipChanges {
       MembershipChange change = MembershipLog.parseChange(signed);
       if (change.hasMember()) {
         applyMemberChange(change.getMember(), members);
+      } else if (change.hasSite()) {
+        assignSite(change.getSite(), members);
       } else if (change.hasTerminal()) {
         addTerminal(change.getTerminal(), members, terminals);
+      } else if (change.hasGroupAddition()) {
+        addGroup(change.getGroupAddition(), members);
       }
     }
     return new ClusterConfig(
         config.clusterId(),
         config.certificateAuthority(),
-        config.groupCount(),
+        config.getOriginalGroupCount() + log.getAddedGroupCount(),
         Collections.unmodifiableMap(members),
         Collections.unmodifiableMap(terminals),
         config.settings(),
@@ -121,6 +132,9 @@ public final class MembershipChanges {
       case PIN ->
           "pin sequence %d of group %d"
               .formatted(change.getPin().getSequence(), change.getPin().getGroup());
+      case SITE ->
+          "put %d members in site %s"
+              .formatted(change.getSite().getPrincipalsCount(), change.getSite().getSite());
       case TERMINAL -> "add terminal " + change.getTerminal().getName();
       case RESTORE ->
           "accept the restore of group %d in epoch %d"
@@ -150,6 +164,8 @@ public final class MembershipChanges {
               .formatted(
                   change.getZoneMoveEnd().hasSeal() ? "complete" : "cancel",
                   change.getZoneMoveEnd().getMoveId());
+      case GROUP_ADDITION -> "add group " + change.getGroupAddition().getGroup();
+      case GROUP_ACTIVATION -> "activate group " + change.getGroupActivation().getGroup();
       case KIND_NOT_SET -> "unknown";
     };
   }
@@ -189,7 +205,15 @@ public final class MembershipChanges {
             entry.getMetricsPort(),
             Collections.unmodifiableSet(new LinkedHashSet<>(entry.getTerminalsList())),
             List.copyOf(entry.getGroupsList()),
-            List.copyOf(retiredKeys)));
+            List.copyOf(retiredKeys),
+            entry.getSite()));
+  }
+
+  private static void assignSite(SiteAssignment assignment, Map<Principal, Member> members) {
+    for (int principal : assignment.getPrincipalsList()) {
+      members.computeIfPresent(
+          Principal.decode(principal), (unused, member) -> member.withSite(assignment.getSite()));
+    }
   }
 
   /** Returns whether a change in the log of {@code config} adds the terminal {@code name}. */
@@ -216,6 +240,29 @@ public final class MembershipChanges {
             Set<String> grants = new LinkedHashSet<>(member.grantedTerminals());
             grants.add(addition.getName());
             return member.withAccess(grants, List.of());
+          });
+    }
+  }
+
+  private static void addGroup(GroupAddition addition, Map<Principal, Member> members) {
+    for (int index = 0; index < addition.getReplicasCount(); index++) {
+      applyMemberChange(
+          MemberChange.newBuilder()
+              .setPrincipal(Principal.ofReplica(addition.getGroup(), index).encode())
+              .setEntry(addition.getReplicas(index))
+              .build(),
+          members);
+    }
+    if (addition.hasLedgerShard()) {
+      applyMemberChange(addition.getLedgerShard(), members);
+    }
+    for (int index : addition.getConsumersList()) {
+      members.computeIfPresent(
+          Principal.ofConsumer(index),
+          (consumer, member) -> {
+            List<Integer> groups = new ArrayList<>(member.consumedGroups());
+            groups.add(addition.getGroup());
+            return member.withAccess(Set.of(), List.copyOf(groups));
           });
     }
   }

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.GroupActivation;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReceiptPin;
@@ -43,6 +44,8 @@ public final class MembershipLog {
   private final List<RecoveryRecord> recoveries = new ArrayList<>();
   private final BitSet excludedGroups = new BitSet();
   private List<ZoneMove> zoneMoves = List.of();
+  private final Map<Integer, Long> timestampFloorsByGroup = new HashMap<>();
+  private int addedGroupCount;
   private int recoveryGeneration;
 
   private final ProtocolVersion initialVersion;
@@ -237,6 +240,20 @@ public final class MembershipLog {
     return excludedGroups.get(group);
   }
 
+  int getAddedGroupCount() {
+    return addedGroupCount;
+  }
+
+  /** Returns the number of added groups that have a {@code GroupActivation}. */
+  int getActivatedGroupCount() {
+    return timestampFloorsByGroup.size();
+  }
+
+  /** Returns the timestamp above which {@code group} commits: 0, unless it was added. */
+  public long getTimestampFloor(int group) {
+    return timestampFloorsByGroup.getOrDefault(group, 0L);
+  }
+
   /** Returns the first epoch of the group's current key set. */
   public long getKeyEpoch(int group) {
     KeyReplacement last = findLastReplacement(group);
@@ -300,6 +317,8 @@ public final class MembershipLog {
     log.excludedGroups.or(excludedGroups);
     log.recoveryGeneration = recoveryGeneration;
     log.zoneMoves = zoneMoves;
+    log.addedGroupCount = addedGroupCount;
+    log.timestampFloorsByGroup.putAll(timestampFloorsByGroup);
     appended.forEach(log::addChange);
     return log;
   }
@@ -337,6 +356,11 @@ public final class MembershipLog {
       startZoneMove(change.getGeneration(), change.getZoneMoveStart());
     } else if (change.hasZoneMoveEnd()) {
       endZoneMove(change.getZoneMoveEnd());
+    } else if (change.hasGroupAddition()) {
+      addedGroupCount++;
+    } else if (change.hasGroupActivation()) {
+      GroupActivation activation = change.getGroupActivation();
+      timestampFloorsByGroup.put(activation.getGroup(), activation.getTimestampFloor());
     } else if (change.hasVersion()) {
       raiseVersion(change.getVersion().getProtocolVersion());
     }

@@ -187,6 +187,16 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public long getTimestamp() {
+    return getDelegate().getTimestamp();
+  }
+
+  @Override
+  public double getQuotaUse() {
+    return getDelegate().getQuotaUse();
+  }
+
+  @Override
   public int getReservationCount() {
     return getDelegate().getReservationCount();
   }
@@ -264,6 +274,11 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public long getPrunedSequence() {
     return getDelegate().getPrunedSequence();
+  }
+
+  @Override
+  public long getHeldSequence() {
+    return getDelegate().getHeldSequence();
   }
 
   @Override

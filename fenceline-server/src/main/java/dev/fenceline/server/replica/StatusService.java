@@ -79,6 +79,10 @@ final class StatusService {
     this.configService = configService;
   }
 
+  QuotaUse getQuotaUse() {
+    return new QuotaUse(chain.getEngine().getQuotaUse(), provisional.getQuotaUse());
+  }
+
   ReplicaStatus getStatus(boolean includeDetails) {
     StateMachine engine = chain.getEngine();
     long missingBlockCount = snapshots.countMissingHistoryBlocks();
@@ -111,7 +115,14 @@ final class StatusService {
             .setPin(configService.getCommittedPin())
             .setRefusalCount(
                 submitService.getRefusalCount() + speculationService.getRefusalCount());
+    if (engine.getHeldSequence() != Long.MAX_VALUE) {
+      status.setHeldSequence(engine.getHeldSequence());
+    }
     submitService.addLatencies(status);
+    ClusterConfig config = environment.config();
+    if (config.getActiveGroupCount() < config.groupCount()) {
+      status.setTimestamp(engine.getTimestamp());
+    }
     Restore pendingRestore = restoreStatus.findPendingRestore();
     if (pendingRestore != null) {
       status.setPendingRestore(pendingRestore);

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.config.GroupAdditions;
 import dev.fenceline.protocol.config.KeyReplacement;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
@@ -14,10 +15,12 @@ import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -53,6 +56,25 @@ public final class MembershipOperator {
     membership.learnChange(signed, keyring);
   }
 
+  /** Adds a group that the consumer streams, starts it, and completes after its activation. */
+  public CompletableFuture<Void> addGroup() {
+    ClusterConfig config = membership.getConfig();
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>();
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      ClusterPlan.addMember(
+          members, Principal.ofReplica(config.groupCount(), index), Set.of(), List.of());
+    }
+    submitChange(GroupAdditions.createAddition(config, members, List.of(0)));
+    cluster.startAddedGroup();
+    return repeatStep(
+        () -> {
+          Optional<MembershipChange.Builder> activation =
+              GroupAdditions.createActivation(membership.getConfig(), this::readStatuses);
+          activation.ifPresent(this::submitChange);
+          return activation.isPresent();
+        });
+  }
+
   /** Returns the entry of {@code principal} with a new key. */
   public ClusterConfig.Member createRotatedMember(Principal principal) {
     ClusterConfig config = membership.getConfig();
@@ -67,10 +89,20 @@ public final class MembershipOperator {
    * @param replacesHost asked before the restart: whether the successor has an empty disk
    */
   public CompletableFuture<Void> replaceKey(ReplicaNode replica, BooleanSupplier replacesHost) {
+    return replaceKey(replica, /* changesAddress= */ false, replacesHost);
+  }
+
+  /** Like {@link #replaceKey}, with a new address and site that only the membership log names. */
+  public CompletableFuture<Void> moveReplica(ReplicaNode replica, BooleanSupplier replacesHost) {
+    return replaceKey(replica, /* changesAddress= */ true, replacesHost);
+  }
+
+  private CompletableFuture<Void> replaceKey(
+      ReplicaNode replica, boolean changesAddress, BooleanSupplier replacesHost) {
     Principal principal = replica.getPrincipal();
     CompletableFuture<Void> pinTimeout = new CompletableFuture<>();
     CompletableFuture<Void> pin =
-        repeatStep(() -> retireKey(principal))
+        repeatStep(() -> retireKey(principal, changesAddress))
             .thenCompose(
                 _ -> {
                   cluster.getQueue().schedule(PIN_TIMEOUT_NANOS, () -> pinTimeout.complete(null));
@@ -88,26 +120,36 @@ public final class MembershipOperator {
         .thenCompose(_ -> pin);
   }
 
-  /** Replaces random keys of {@code group}, one after another, while {@code isEnabled} holds. */
+  /**
+   * Replaces random keys of {@code group}, one after another, while {@code isEnabled} holds. The 4
+   * replicas with an even index also move.
+   */
   void replaceKeysRepeatedly(int group, BooleanSupplier isEnabled) {
     if (isEnabled.getAsBoolean()) {
       ReplicaNode replica = cluster.getReplica(group, random.nextInt(Quorums.GROUP_SIZE));
       var _ =
-          replaceKey(replica, () -> random.nextInt(3) == 0 && cluster.mayBecomeFaulty(replica))
+          replaceKey(
+                  replica,
+                  replica.getPrincipal().index() % 2 == 0,
+                  () -> random.nextInt(3) == 0 && cluster.mayBecomeFaulty(replica))
               .thenRun(() -> replaceKeysRepeatedly(group, isEnabled));
     }
   }
 
-  private boolean retireKey(Principal replica) {
+  private boolean retireKey(Principal replica, boolean changesAddress) {
+    ClusterConfig config = membership.getConfig();
+    ClusterConfig.Member member = createRotatedMember(replica);
+    if (changesAddress) {
+      member = member.withAddress("host-" + config.getGeneration(), 0, 0);
+      if (config.getProtocolVersion().recordsSites()) {
+        member = member.withSite("site-" + config.getGeneration());
+      }
+    }
     MembershipChange.Builder change;
     try {
       change =
           ReplacementSteps.createReplacement(
-              membership.getConfig(),
-              replica,
-              createRotatedMember(replica),
-              readStatuses(replica.group()),
-              cluster.getTrueTimeMillis());
+              config, replica, member, readStatuses(replica.group()), cluster.getTrueTimeMillis());
     } catch (ConfigException _) {
       return false;
     }
@@ -150,7 +192,7 @@ public final class MembershipOperator {
     pendingSteps.removeAll(
         List.copyOf(pendingSteps).stream().filter(BooleanSupplier::getAsBoolean).toList());
     List<SignedChange> changes = membership.getConfig().log().listChangesAfter(0);
-    for (int group = 0; group < cluster.getPlan().groupCount(); group++) {
+    for (int group = 0; group < membership.getConfig().groupCount(); group++) {
       ReplicaNode replica = cluster.getReplica(group, random.nextInt(Quorums.GROUP_SIZE));
       if (replica.isRunning() && replica.getLearnedGeneration() < changes.size()) {
         replica.getProcess().receiveChanges(changes);
