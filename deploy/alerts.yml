@@ -14,6 +14,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Group {{ $labels.group }} was restored from a backup, and waits for the operator's acceptance."
+      - alert: FencelineZoneMoveStalled
+        expr: >-
+          count by (cluster_id, group) (max by (cluster_id, group, index) (
+          fenceline_zone_move_open == 1 and changes(fenceline_zone_move_imported_pages[5m]) == 0)) >= 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The move of a zone to group {{ $labels.group }} is open, and copies nothing."
       - alert: FencelineDeliveryFault
         expr: fenceline_ledger_stopped > 0 or fenceline_ledger_violations_total > 0
         labels: {severity: critical}

@@ -239,3 +239,24 @@ tests:
           - {labels: '{alertname="FencelineBackupOld",group="0"}', value: 1}
           - {labels: '{alertname="FencelineGatewayReloadFailed",instance="a"}', value: 1}
           - {labels: '{alertname="FencelineGatewayCertificateExpiring",instance="b"}', value: 1}
+
+  - name: A zone move alerts only while it copies nothing
+    interval: 1m
+    input_series:
+      - {series: 'fenceline_zone_move_open{cluster_id="a",group="0",index="0"}', values: 1x20}
+      - {series: 'fenceline_zone_move_open{cluster_id="a",group="0",index="1"}', values: 1x20}
+      - {series: 'fenceline_zone_move_open{cluster_id="a",group="0",index="2"}', values: 1x20}
+      - {series: 'fenceline_zone_move_imported_pages{cluster_id="a",group="0",index="0"}', values: 0+1x20}
+      - {series: 'fenceline_zone_move_imported_pages{cluster_id="a",group="0",index="1"}', values: 0+1x20}
+      - {series: 'fenceline_zone_move_imported_pages{cluster_id="a",group="0",index="2"}', values: 0+1x20}
+      - {series: 'fenceline_zone_move_open{cluster_id="b",group="0",index="0"}', values: 1x20}
+      - {series: 'fenceline_zone_move_open{cluster_id="b",group="0",index="1"}', values: 1x20}
+      - {series: 'fenceline_zone_move_open{cluster_id="b",group="0",index="2"}', values: 1x20}
+      - {series: 'fenceline_zone_move_imported_pages{cluster_id="b",group="0",index="0"}', values: 7x20}
+      - {series: 'fenceline_zone_move_imported_pages{cluster_id="b",group="0",index="1"}', values: 7x20}
+      - {series: 'fenceline_zone_move_imported_pages{cluster_id="b",group="0",index="2"}', values: 7x20}
+    promql_expr_test:
+      - expr: count by (cluster_id) (ALERTS{alertstate="firing",alertname="FencelineZoneMoveStalled"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{cluster_id="b"}', value: 1}

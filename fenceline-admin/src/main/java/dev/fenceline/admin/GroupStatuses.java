@@ -4,6 +4,7 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,22 @@ public final class GroupStatuses {
         return false;
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /**
+   * Waits until 5 replicas of {@code group} have applied every change that {@code client} knows.
+   */
+  public static void awaitMembership(FencelineClient client, int group, Duration timeout)
+      throws IOException {
+    if (!waitUntilApplied(
+        () -> readStatuses(client, group, _ -> true).join(),
+        () -> client.getConfig().getGeneration(),
+        timeout,
+        System::nanoTime)) {
+      throw new IOException(
+          "group=%d has not applied generation=%d of the membership yet; run this command again"
+              .formatted(group, client.getConfig().getGeneration()));
     }
   }
 

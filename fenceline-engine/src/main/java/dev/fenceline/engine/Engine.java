@@ -13,6 +13,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.MerkleTree;
 import dev.fenceline.protocol.effect.PartRecords;
@@ -29,6 +30,7 @@ import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -327,6 +329,14 @@ public final class Engine implements StateMachine {
   @Override
   public long getHeldSequence() {
     return state.retention.getHeldSequence();
+  }
+
+  @Override
+  public OptionalLong findImportedPageCount() {
+    ZoneMove move = state.authorizer.getAppliedLog().findOpenZoneMove();
+    return move == null || move.target() != state.group
+        ? OptionalLong.empty()
+        : OptionalLong.of(state.zoneMoves.getRow(move).getPageCount());
   }
 
   @Override

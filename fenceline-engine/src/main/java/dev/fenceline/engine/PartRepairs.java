@@ -160,8 +160,13 @@ final class PartRepairs {
 
   private void commitPart(DecisionKey repair, ByteString originalBranchId, ResolvedPart part)
       throws RefusalException {
-    state.ownership.checkHome(repair, /* isAdmission= */ true);
-    state.ownership.checkPart(part, /* isAdmission= */ true);
+    try {
+      state.ownership.checkHome(repair, /* isAdmission= */ true);
+      state.ownership.checkPart(part, /* isAdmission= */ true);
+    } catch (RefusalException exception) {
+      // The repair is infeasible here, at least for now.
+      throw new RefusalException(ErrorCode.INVALID_ARGUMENT, exception.getReason());
+    }
     RowKey repairId = DecisionIndex.createDecisionId(repair);
     CandidateVote vote =
         state.admission.assessPart(

@@ -21,6 +21,7 @@ import dev.fenceline.protocol.wire.RestoreStart;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -235,6 +236,9 @@ public interface StateMachine {
 
   /** Returns the highest sequence whose results are pruned, or 0. */
   long getPrunedSequence();
+
+  /** Returns the applied pages of the open zone move, if this group is its target. */
+  OptionalLong findImportedPageCount();
 
   /** Returns the block at which a forward clock jump paused pruning, or 0. */
   long getPruningPausedAtSequence();

@@ -290,7 +290,7 @@ public final class OperatorSession implements AutoCloseable {
     return readStatuses(group, StatusRequest.getDefaultInstance());
   }
 
-  private CompletableFuture<Map<Integer, ReplicaStatus>> readStatuses(
+  public CompletableFuture<Map<Integer, ReplicaStatus>> readStatuses(
       int group, StatusRequest request) {
     Map<Integer, ReplicaStatus> statuses = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(

@@ -20,12 +20,16 @@ import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.protocol.wire.Vote;
+import dev.fenceline.protocol.wire.ZoneMovePhase;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What follows a suspended group's restore point: the contiguous blocks of the external service's
@@ -63,6 +68,9 @@ final class CertifiedChain {
 
   /** The last block of each lost history, by its restart epoch. */
   private final Map<Long, ResultOrigin> reinstatedHeads = new TreeMap<>();
+
+  /** By move id, the seals with which the chain activates a zone. */
+  private final Map<Integer, ZoneSeal> activatedSeals = new HashMap<>();
 
   /** The last block of the record that belongs to the recovery, or 0. */
   private long recordedSequence;
@@ -107,7 +115,14 @@ final class CertifiedChain {
         });
   }
 
+  @Nullable ZoneSeal findActivatedSeal(int moveId) {
+    return activatedSeals.get(moveId);
+  }
+
   private void indexResult(Result result) {
+    if (result.getZoneMove().getPhase() == ZoneMovePhase.ZONE_ACTIVE) {
+      activatedSeals.put(result.getZoneMove().getMoveId(), result.getZoneMove().getSeal());
+    }
     for (ByteString bytes : result.getRestore().getVotedAttemptsList()) {
       ParsedAttempt attempt = ParsedAttempt.parseAttempt(session.getConfig(), bytes);
       openAttempts.put(attempt.id(), attempt);
@@ -134,8 +149,15 @@ final class CertifiedChain {
     }
   }
 
+  /**
+   * A vote does not name its home, but from the first zone move on each home declares its attempts.
+   */
   private boolean isHome(DecisionKey decision) {
-    return session.getConfig().getGroup(decision.getHome()) == head.getGroup();
+    return session
+        .getConfig()
+        .getShardMap()
+        .listOwners(decision.getHome())
+        .equals(List.of(head.getGroup()));
   }
 
   private void indexPartialPart(Applied applied) {
@@ -247,11 +269,18 @@ final class CertifiedChain {
   /**
    * Has the group repeat the record's outcomes, effects and marks. The group holds the progress.
    */
-  void reinstateBlocks() throws IOException {
+  void reinstateBlocks(ZoneRecovery zones) throws IOException {
     List<RestoreRequest.Builder> steps = new ArrayList<>();
     visitRecord(
         block -> {
-          block.results().forEach(result -> addSteps(block.origin(), result, steps));
+          for (Result result : block.results()) {
+            ZoneMoveStatus zoneMove = result.getZoneMove();
+            if (zoneMove.hasImportedPage() || zoneMove.getPhase() == ZoneMovePhase.ZONE_ACTIVE) {
+              flushSteps(steps);
+              zones.repeatStep(zoneMove);
+            }
+            addSteps(block.origin(), result, steps);
+          }
           if (block.isContiguous()) {
             raiseHead(block.origin());
           }

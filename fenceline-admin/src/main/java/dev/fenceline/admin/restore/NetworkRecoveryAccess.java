@@ -2,7 +2,7 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.GroupStatuses;
-import dev.fenceline.admin.membership.RestorePublisher;
+import dev.fenceline.admin.membership.ChangePublisher;
 import dev.fenceline.admin.receipt.LinkedCertificates;
 import dev.fenceline.admin.receipt.OlderPins;
 import dev.fenceline.admin.receipt.ReceiptFile;
@@ -21,7 +21,6 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
@@ -33,6 +32,7 @@ import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
@@ -40,7 +40,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -122,16 +121,13 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   }
 
   @Override
+  public CompletableFuture<Certificate> submitZoneMoveStep(int group, ZoneMoveRequest step) {
+    return client.getOperations().submitZoneMoveStep(group, step);
+  }
+
+  @Override
   public void awaitMembership(int group) throws IOException {
-    if (!GroupStatuses.waitUntilApplied(
-        () -> GroupStatuses.readStatuses(client, group, _ -> true).join(),
-        () -> client.getConfig().getGeneration(),
-        timeout,
-        System::nanoTime)) {
-      throw new IOException(
-          "group=%d has not applied generation=%d of the membership yet; run this command again"
-              .formatted(group, client.getConfig().getGeneration()));
-    }
+    GroupStatuses.awaitMembership(client, group, timeout);
   }
 
   @Override
@@ -146,8 +142,9 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
         log -> !log.getProtocolVersion().isAtLeast(ProtocolVersion.V4);
     if (isPending.test(verifier.getConfig().log())) {
       MemberVersions.readVersions(directory).checkRunningMembers(ProtocolVersion.V4);
-      adoptChanges(
-          RestorePublisher.publishChange(
+      ChangePublisher.adoptChanges(
+          clientNode,
+          ChangePublisher.publishChange(
               directory,
               restoredGroup,
               MembershipChanges.createVersionChange(ProtocolVersion.V4),
@@ -161,7 +158,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
       throws IOException {
     boolean[] isDue = {false};
     ClusterConfig changed =
-        RestorePublisher.publishChange(
+        ChangePublisher.publishChange(
             directory,
             restoredGroup,
             change,
@@ -174,7 +171,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
       throw new IOException(
           "another command has started a recovery or signed a plan meanwhile; run this command again");
     }
-    adoptChanges(changed);
+    ChangePublisher.adoptChanges(clientNode, changed);
     return changed.getGeneration();
   }
 
@@ -189,13 +186,6 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   @Override
   public long createNonce() {
     return ThreadLocalRandom.current().nextLong();
-  }
-
-  /** The client's connections deliver the changes before any later step. */
-  private void adoptChanges(ClusterConfig changed) {
-    Membership membership = clientNode.getEnvironment().membership();
-    clientNode.call(
-        Executors.callable(() -> membership.restoreChanges(changed.log().listChangesAfter(0))));
   }
 
   @Override

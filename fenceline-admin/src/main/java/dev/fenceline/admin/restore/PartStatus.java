@@ -7,10 +7,11 @@ import dev.fenceline.protocol.wire.MissingPart;
 /**
  * What has become of one part that a restore has lost.
  *
- * @param detail the group's refusal if {@code state} is {@code INFEASIBLE}, and otherwise empty
+ * @param detail the group's refusal if {@code state} is {@code INFEASIBLE}, the zones if it is
+ *     {@code MOVED}, and otherwise empty
  */
 public record PartStatus(int group, MissingPart missing, State state, String detail) {
-  /** In every state but {@code REPAIRED}, the part's effects are absent. */
+  /** In every state but {@code REPAIRED} and {@code MOVED}, the part's effects are absent. */
   public enum State {
     REPAIRED("its repair has committed"),
     PLANNED("a history has supplied them for its repair, which has not committed yet"),
@@ -20,6 +21,7 @@ public record PartStatus(int group, MissingPart missing, State state, String det
     COMPENSATED("the compensation leaves nothing to repair"),
     INFEASIBLE("its repair is infeasible: "),
     NO_HISTORY("no history has supplied them for `fenceline group repair`"),
+    MOVED("it gets no repair, since a later zone move has copied any of them in "),
     NO_REPAIR(
         "it gets no repair; check the histories of its resources before you commit them under a new decision");
 

@@ -91,7 +91,7 @@ final class ProvenOutcomes {
       ScannedDecision decision, DecisionOutcome commit) {
     for (ScannedDecision.OpenAttempt open : decision.attempts.values()) {
       int index = open.attempt.branchIds().indexOf(commit.getBranchId());
-      Vote homeVote = open.votes.get(decision.homeGroup);
+      Vote homeVote = open.votes.get(open.attempt.homeGroup());
       if (open.bindsHome()
           && homeVote != null
           && index >= 0
@@ -110,7 +110,7 @@ final class ProvenOutcomes {
       RecoveryScan scan, ScannedDecision decision, ScannedDecision.OpenAttempt open) {
     Verdict verdict = deriveVerdict(scan, open);
     return decision.releases.containsKey(open.attempt.id())
-        || (scan.isFenced(decision.homeGroup, open.attempt) && !open.bindsHome())
+        || (scan.isFenced(open.attempt.homeGroup(), open.attempt) && !open.bindsHome())
         || verdict.hasRelease()
         || verdict.getOutcome().getKind() == OutcomeKind.REJECTED;
   }

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,8 @@ public interface RecoveryAccess {
       throws IOException, InvalidCertificateException;
 
   CompletableFuture<Certificate> submitStep(int group, RestoreRequest step);
+
+  CompletableFuture<Certificate> submitZoneMoveStep(int group, ZoneMoveRequest step);
 
   /**
    * Waits until 5 replicas have applied every known change, so that no revoked key or grant

@@ -12,7 +12,9 @@ import dev.fenceline.protocol.wire.RecoveryPlan;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +71,21 @@ final class RecoveryPlanner {
     if (decision.hasLostVote) {
       plan.addVotedOutcomesBuilder().setDecision(decision.key).setOutcome(outcome);
     }
+    Set<Integer> pinningGroups = new TreeSet<>();
     if (!decision.homeState.hasOutcome()
         && (scan.suspendedGroups().containsKey(decision.homeGroup)
             || ProvenOutcomes.findBoundCommit(decision, outcome) != null)) {
-      getGroup(decision.homeGroup)
+      pinningGroups.add(decision.homeGroup);
+    }
+    for (ScannedDecision.OpenAttempt open : decision.attempts.values()) {
+      // An attempt is settled by the home that it names, also if its zone has moved since.
+      int group = open.attempt.homeGroup();
+      if (group != decision.homeGroup && scan.suspendedGroups().containsKey(group)) {
+        pinningGroups.add(group);
+      }
+    }
+    for (int group : pinningGroups) {
+      getGroup(group)
           .addOutcomesBuilder()
           .setDecision(decision.key)
           .setOutcome(outcome)
@@ -108,7 +121,7 @@ final class RecoveryPlanner {
                 .setDecision(decision.key)
                 .setAttemptId(open.attempt.id());
         if (outcome != null
-            && (group == decision.homeGroup
+            && (group == open.attempt.homeGroup()
                 || outcome.getAttemptId().equals(open.attempt.id())
                 || Restores.findReconstructedWinner(outcome, open.attempt) >= 0)) {
           settlement.setOutcome(outcome);

@@ -121,7 +121,7 @@ final class RecoveryScanner {
             .map(GroupFence::getGroup)
             .filter(group -> sources.heads.containsKey(group) && !sources.chains.containsKey(group))
             .filter(group -> !open.reservingGroups.contains(group))
-            .filter(group -> open.attempt.isParallel() || group == decision.homeGroup)
+            .filter(group -> open.attempt.isParallel() || group == open.attempt.homeGroup())
             .forEach(group -> inquiries.add(new Inquiry(group, open)));
       }
     }

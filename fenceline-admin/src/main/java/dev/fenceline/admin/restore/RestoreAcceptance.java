@@ -208,8 +208,13 @@ public final class RestoreAcceptance {
       signRestores(chain.head);
       // The other groups remember a signed restore, which exposes a later one that contradicts it.
       fenceGroups(session.inspectGroup(chain.head.getGroup()), heads.keySet());
-      chain.reinstateBlocks();
     }
+    ZoneRecovery zones = new ZoneRecovery(session, sources.chains);
+    zones.endOpenMove();
+    for (CertifiedChain chain : sources.chains.values()) {
+      chain.reinstateBlocks(zones);
+    }
+    zones.activateTargets();
     RecoveryPlan plan = RecoveryPlanner.derivePlan(new RecoveryScanner(sources).scanSources());
     if (report.isRefused()) {
       return null;

@@ -2,6 +2,7 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -15,19 +16,32 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The effects that a history has for a branch, as one encoded part for each group. */
 record SuppliedBranch(Candidate branch, Map<ByteString, ByteString> partsByDigest) {
-  /** Returns nothing unless {@code effects} hash to {@code branchId}. */
+  /** Returns nothing unless {@code effects} hash to {@code branchId}, under any routing so far. */
   static Optional<SuppliedBranch> splitEffects(
       ClusterConfig config, DecisionKey decision, ByteString branchId, List<Effect> effects) {
+    ShardMap shardMap = config.getShardMap();
+    return IntStream.rangeClosed(0, shardMap.getVersion())
+        .mapToObj(
+            version -> splitEffects(shardMap.truncateTo(version), decision, branchId, effects))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  private static Optional<SuppliedBranch> splitEffects(
+      ShardMap shardMap, DecisionKey decision, ByteString branchId, List<Effect> effects) {
     Candidate.Builder branch = Candidate.newBuilder();
     Map<ByteString, ByteString> parts = new HashMap<>();
     try {
       effects.stream()
           .collect(
               Collectors.groupingBy(
-                  effect -> config.getGroup(effect.resource()), TreeMap::new, Collectors.toList()))
+                  effect -> shardMap.getGroup(effect.resource()),
+                  TreeMap::new,
+                  Collectors.toList()))
           .forEach(
               (group, partEffects) -> {
                 ByteString part = ByteString.copyFrom(PartCodec.encodePart(partEffects));

@@ -37,6 +37,7 @@ import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SignedChange;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -252,8 +253,16 @@ final class EngineCluster implements RecoveryAccess {
       return CompletableFuture.failedFuture(
           new FencelineException(FencelineException.Code.UNAVAILABLE, "timeout"));
     }
-    EngineGroup.Reply reply =
-        executeRequest(group, Principal.OPERATOR, Request.newBuilder().setRestore(step)).getFirst();
+    return submitRequest(group, Request.newBuilder().setRestore(step));
+  }
+
+  @Override
+  public CompletableFuture<Certificate> submitZoneMoveStep(int group, ZoneMoveRequest step) {
+    return submitRequest(group, Request.newBuilder().setZoneMove(step));
+  }
+
+  private CompletableFuture<Certificate> submitRequest(int group, Request.Builder request) {
+    EngineGroup.Reply reply = executeRequest(group, Principal.OPERATOR, request).getFirst();
     Refusal refusal = reply.result().getRefused().getRefusal();
     return reply.result().hasRefused()
         ? CompletableFuture.failedFuture(

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.admin.membership.RestorePublisher;
+import dev.fenceline.admin.membership.ChangePublisher;
 import dev.fenceline.admin.receipt.ExpiringReceipts;
 import dev.fenceline.admin.receipt.LostReceipts;
 import dev.fenceline.admin.receipt.ReceiptDownload;
@@ -144,7 +144,7 @@ class ReplacementChecksIT extends ScriptedReplicasFixture {
     var publication =
         new FutureTask<>(
             () ->
-                RestorePublisher.publishChange(
+                ChangePublisher.publishChange(
                     directory, 0, change, _ -> true, Duration.ofMinutes(1)));
     try (var _ = directory.acquireMembershipLock()) {
       Thread thread = Thread.ofPlatform().start(publication);

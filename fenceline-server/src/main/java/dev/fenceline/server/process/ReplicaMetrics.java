@@ -132,6 +132,14 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaMetrics.S
     scrape.addFlag(
         "pruning_paused", "1 after a forward clock jump.", status.getPruningPausedAtSequence() > 0);
     scrape.addFlag(
+        "zone_move_open",
+        "1 while the group is the target of the open zone move.",
+        status.hasImportedPageCount());
+    scrape.addGauge(
+        "zone_move_imported_pages",
+        "The applied pages of that move.",
+        status.getImportedPageCount());
+    scrape.addFlag(
         "restore_pending",
         "1 from a restore of the group until its acceptance.",
         status.hasPendingRestore());

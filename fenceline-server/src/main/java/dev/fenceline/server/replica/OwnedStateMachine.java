@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.SettlementProgress;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -279,6 +280,11 @@ final class OwnedStateMachine implements StateMachine {
   @Override
   public long getHeldSequence() {
     return getDelegate().getHeldSequence();
+  }
+
+  @Override
+  public OptionalLong findImportedPageCount() {
+    return getDelegate().findImportedPageCount();
   }
 
   @Override

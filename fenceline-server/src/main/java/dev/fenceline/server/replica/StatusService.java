@@ -2,10 +2,12 @@ package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.ZoneKeyRanges;
 import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.runtime.Connection;
@@ -118,6 +120,7 @@ final class StatusService {
     if (engine.getHeldSequence() != Long.MAX_VALUE) {
       status.setHeldSequence(engine.getHeldSequence());
     }
+    engine.findImportedPageCount().ifPresent(status::setImportedPageCount);
     submitService.addLatencies(status);
     ClusterConfig config = environment.config();
     if (config.getActiveGroupCount() < config.groupCount()) {
@@ -213,6 +216,17 @@ final class StatusService {
     }
     if (request.getIncludePeerVersions() && connection.getPeer().equals(Principal.OPERATOR)) {
       addPeerVersions(status);
+    }
+    if (!request.getMeasuredSelector().isEmpty()
+        && connection.getPeer().equals(Principal.OPERATOR)) {
+      status
+          .setSpareDiskBytes(
+              store.getAvailableDiskBytes()
+                  - environment.config().getSetting(Setting.MIN_FREE_DISK_BYTES))
+          .setMeasuredBytes(
+              ZoneKeyRanges.listRanges(request.getMeasuredSelector()).stream()
+                  .mapToLong(range -> store.estimateBytes(range.fromKey(), range.toKey()))
+                  .sum());
     }
     if (request.getIncludeTerminals() && connection.getPeer().equals(Principal.OPERATOR)) {
       ClusterConfig config = environment.config();

@@ -207,6 +207,19 @@ public final class MemoryStateStore implements StateStore {
   }
 
   @Override
+  public long estimateBytes(byte[] fromKey, byte[] toKey) {
+    long[] byteCount = {0};
+    scan(
+        fromKey,
+        toKey,
+        (key, value) -> {
+          byteCount[0] += key.length + value.length;
+          return true;
+        });
+    return byteCount[0];
+  }
+
+  @Override
   public boolean isNearlyFull() {
     return isNearlyFull || getAvailableDiskBytes() < 0;
   }

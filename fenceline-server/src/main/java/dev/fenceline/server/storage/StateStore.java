@@ -68,6 +68,9 @@ public interface StateStore extends StateReader {
   /** Returns whether so little space is left that new commits must be refused. */
   boolean isNearlyFull();
 
+  /** Returns the approximate size on disk of the rows in {@code [fromKey, toKey)}. */
+  long estimateBytes(byte[] fromKey, byte[] toKey);
+
   /** Measures the free space of the store's volume. */
   long getFreeDiskBytes();
 

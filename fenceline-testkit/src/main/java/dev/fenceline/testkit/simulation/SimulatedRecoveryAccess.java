@@ -21,6 +21,7 @@ import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
@@ -131,6 +132,12 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
   public CompletableFuture<Certificate> submitStep(int group, RestoreRequest step) {
     cluster.getTrace().recordEvent(() -> "STEP " + step.getStepCase() + " in group=" + group);
     return cluster.getOperator().getClient().getOperations().submitRestoreStep(group, step);
+  }
+
+  @Override
+  public CompletableFuture<Certificate> submitZoneMoveStep(int group, ZoneMoveRequest step) {
+    cluster.getTrace().recordEvent(() -> "ZONE STEP " + step.getStepCase() + " in group=" + group);
+    return cluster.getOperator().getClient().getOperations().submitZoneMoveStep(group, step);
   }
 
   @Override

@@ -14,10 +14,12 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
@@ -115,6 +117,18 @@ final class Database {
       return rocks.get(selectFamily(key), source, key);
     } catch (RocksDBException exception) {
       throw reportFailure("read", exception);
+    }
+  }
+
+  long estimateBytes(byte[] fromKey, byte[] toKey) {
+    try (Slice start = new Slice(fromKey);
+        Slice end = new Slice(toKey)) {
+      return rocks
+          .getApproximateSizes(
+              selectFamily(fromKey),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
     }
   }
 

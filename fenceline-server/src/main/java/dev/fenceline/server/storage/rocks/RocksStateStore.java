@@ -300,6 +300,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   }
 
   @Override
+  public long estimateBytes(byte[] fromKey, byte[] toKey) {
+    return database.estimateBytes(fromKey, toKey);
+  }
+
+  @Override
   public long getAvailableDiskBytes() {
     return getFreeDiskBytes() - pendingWriteBytes;
   }

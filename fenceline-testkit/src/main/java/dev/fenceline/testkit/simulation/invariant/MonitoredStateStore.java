@@ -98,6 +98,11 @@ public final class MonitoredStateStore implements StateStore {
   }
 
   @Override
+  public long estimateBytes(byte[] fromKey, byte[] toKey) {
+    return store.estimateBytes(fromKey, toKey);
+  }
+
+  @Override
   public long getAvailableDiskBytes() {
     return store.getAvailableDiskBytes();
   }

@@ -3,16 +3,19 @@ package dev.fenceline.admin.membership;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 
-/** Records the steps of a recovery in the membership log, which reaches every host and client. */
-public final class RestorePublisher {
-  private RestorePublisher() {}
+/** Records one step of a long command in the membership log, and holds its lock only meanwhile. */
+public final class ChangePublisher {
+  private ChangePublisher() {}
 
   /**
    * Returns the cluster's current configuration, with {@code change} appended if {@code isDue}
@@ -38,7 +41,14 @@ public final class RestorePublisher {
       return session.getConfig();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted before the restore was recorded");
+      throw new InterruptedIOException("interrupted before the change was recorded");
     }
+  }
+
+  /** The connections of {@code node} then deliver the changes before any later request. */
+  public static void adoptChanges(NettyNode node, ClusterConfig changed) {
+    Membership membership = node.getEnvironment().membership();
+    node.call(
+        Executors.callable(() -> membership.restoreChanges(changed.log().listChangesAfter(0))));
   }
 }

@@ -1,0 +1,107 @@
+package dev.fenceline.admin.restore;
+
+import dev.fenceline.admin.zone.ZoneTransfer;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import dev.fenceline.protocol.wire.ZoneSeal;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Makes the restored groups agree with the others on who serves each zone. */
+final class ZoneRecovery {
+  private final RecoverySession session;
+
+  /** By suspended group. */
+  private final Map<Integer, CertifiedChain> chains;
+
+  private final Set<Integer> preparedMoveIds = new HashSet<>();
+  private final Set<Integer> activeMoveIds = new HashSet<>();
+
+  ZoneRecovery(RecoverySession session, Map<Integer, CertifiedChain> chains) {
+    this.session = session;
+    this.chains = chains;
+  }
+
+  /**
+   * Ends an open move of a restored group. Requires that the restores are signed and fenced, so
+   * that no lost seal can activate the target any more.
+   */
+  void endOpenMove() throws IOException {
+    ZoneMove move = session.getLog().findOpenZoneMove();
+    if (move == null
+        || (!chains.containsKey(move.source()) && !chains.containsKey(move.target()))) {
+      return;
+    }
+    ZoneTransfer transfer = createTransfer(move);
+    CertifiedChain targetChain = chains.get(move.target());
+    ZoneSeal seal = targetChain == null ? null : targetChain.findActivatedSeal(move.id());
+    if (seal == null) {
+      ZoneMoveStatus status = transfer.inspectTarget();
+      // The source orders the cancellation, or else a leader could still order a withheld seal.
+      status = status.hasSeal() ? status : transfer.cancelMove();
+      seal = status.hasSeal() ? status.getSeal() : null;
+    }
+    session.publishChange(transfer.createEnd(seal));
+    for (int group : session.listGroups()) {
+      session.access.awaitMembership(group);
+    }
+  }
+
+  /** Repeats an import or an activation of a lost block, which the later effects depend on. */
+  void repeatStep(ZoneMoveStatus recorded) throws IOException {
+    for (ZoneMove move : listCompletedMoves()) {
+      if (move.id() != recorded.getMoveId() || activeMoveIds.contains(move.id())) {
+        continue;
+      }
+      if (!recorded.hasImportedPage()) {
+        activateTarget(move);
+        continue;
+      }
+      if (preparedMoveIds.add(move.id())) {
+        createTransfer(move).prepareTarget();
+      }
+      createTransfer(move).importPage(recorded.getImportedPage());
+    }
+  }
+
+  /**
+   * Gives each target the completed moves that it lacks, from the pages that their sources keep.
+   */
+  void activateTargets() throws IOException {
+    for (ZoneMove move : listCompletedMoves()) {
+      if ((chains.containsKey(move.target()) || chains.containsKey(move.source()))
+          && !session.getLog().isExcluded(move.target())) {
+        activateTarget(move);
+      }
+    }
+  }
+
+  private void activateTarget(ZoneMove move) throws IOException {
+    if (activeMoveIds.add(move.id())) {
+      createTransfer(move)
+          .activateTarget(
+              Objects.requireNonNull(session.getLog().findZoneSeal(move.id())),
+              /* isSealInLog= */ true);
+    }
+  }
+
+  private List<ZoneMove> listCompletedMoves() {
+    return session.getLog().listZoneMoves().stream()
+        .filter(move -> move.state() == ZoneMove.State.COMPLETED)
+        .toList();
+  }
+
+  private ZoneTransfer createTransfer(ZoneMove move) {
+    return new ZoneTransfer(
+        (group, step) -> {
+          CertifiedChain chain = chains.get(group);
+          step.setRestartEpoch(chain == null ? 0 : chain.head.getRestore().getRestartEpoch());
+          return session.access.awaitResult(session.access.submitZoneMoveStep(group, step.build()));
+        },
+        move);
+  }
+}

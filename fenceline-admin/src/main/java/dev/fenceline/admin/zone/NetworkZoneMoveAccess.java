@@ -1,0 +1,122 @@
+package dev.fenceline.admin.zone;
+
+import dev.fenceline.admin.GroupStatuses;
+import dev.fenceline.admin.membership.ChangePublisher;
+import dev.fenceline.admin.membership.OperatorSession;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.StatusRequest;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.transport.NettyNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Connects to the groups with the operator's keys. It holds the membership lock only to sign. */
+public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseable {
+  private final ClusterDirectory directory;
+  private final Duration timeout;
+  private final NettyNode node;
+  private final FencelineClient client;
+
+  /** Learns the cluster's membership changes. {@code timeout} applies to each request. */
+  public NetworkZoneMoveAccess(ClusterDirectory directory, Duration timeout) throws IOException {
+    this.timeout = timeout;
+    try (var session = new OperatorSession(directory, Principal.OPERATOR, timeout, timeout)) {
+      session.fetchChanges(/* isExclusive= */ false);
+      this.directory = session.getDirectory();
+    } catch (InterruptedException exception) {
+      throw createInterruption();
+    }
+    node = new NettyNode(this.directory, Principal.OPERATOR);
+    client =
+        NettyClients.startClient(
+            node, directory.getRoot(), ClientOptions.DEFAULTS.withTimeout(timeout));
+  }
+
+  /**
+   * Returns the answers to {@code request} by group and index, from each group that can get zones.
+   */
+  public Map<Integer, Map<Integer, ReplicaStatus>> readStatuses(StatusRequest request)
+      throws IOException {
+    try (var session = new OperatorSession(directory, Principal.OPERATOR, timeout, timeout)) {
+      Map<Integer, CompletableFuture<Map<Integer, ReplicaStatus>>> replies = new TreeMap<>();
+      IntStream.range(0, getConfig().getActiveGroupCount())
+          .filter(group -> !getConfig().log().isExcluded(group))
+          .forEach(group -> replies.put(group, session.readStatuses(group, request)));
+      Map<Integer, Map<Integer, ReplicaStatus>> statuses = new TreeMap<>();
+      replies.forEach((group, reply) -> statuses.put(group, reply.join()));
+      return statuses;
+    }
+  }
+
+  @Override
+  public ClusterConfig getConfig() {
+    return client.getConfig();
+  }
+
+  @Override
+  public Certificate submitStep(int group, ZoneMoveRequest step) throws IOException {
+    try {
+      return client.getOperations().submitZoneMoveStep(group, step).join();
+    } catch (CompletionException exception) {
+      Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+      throw new IOException(cause.getMessage(), cause);
+    }
+  }
+
+  @Override
+  public void publishChange(MembershipChange.Builder change, Predicate<MembershipLog> isDue)
+      throws IOException {
+    ZoneMove open = getConfig().log().findOpenZoneMove();
+    int source = open == null ? change.getZoneMoveStart().getSource() : open.source();
+    ClusterConfig changed =
+        ChangePublisher.publishChange(directory, source, change, isDue, timeout);
+    ChangePublisher.adoptChanges(node, changed);
+  }
+
+  @Override
+  public void awaitMembership(int group) throws IOException {
+    GroupStatuses.awaitMembership(client, group, timeout);
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void sleep(Duration duration) throws IOException {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException exception) {
+      throw createInterruption();
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static InterruptedIOException createInterruption() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted; run this command again");
+  }
+}

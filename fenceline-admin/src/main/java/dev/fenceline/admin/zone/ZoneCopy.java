@@ -1,0 +1,206 @@
+package dev.fenceline.admin.zone;
+
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ZoneMovePhase;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the pages of an open move until its source is sealed, and freezes the zone if it must. */
+final class ZoneCopy {
+  private static final Duration POLL_DELAY = Duration.ofMillis(50);
+  private static final Duration FROZEN_POLL_DELAY = Duration.ofMillis(5);
+
+  /** The zone serves for this many freeze timeouts after a freeze without a seal. */
+  private static final int FREEZE_INTERVAL_MULTIPLE = 8;
+
+  private final ZoneMoveAccess access;
+  private final ZoneTransfer transfer;
+  private final ZoneMove move;
+  private final ZoneMover.Options options;
+  private final ZoneMover.ProgressListener listener;
+  private ZoneMoveStatus source = ZoneMoveStatus.getDefaultInstance();
+  private ZoneMoveStatus target = ZoneMoveStatus.getDefaultInstance();
+  private long nextScanNanos;
+  private long nextFreezeNanos;
+  private long pauseStartNanos;
+  private Duration pause = Duration.ZERO;
+
+  /** Why the last freeze has not led to a seal, or empty. */
+  private String freezeFailure = "";
+
+  ZoneCopy(
+      ZoneMoveAccess access,
+      ZoneTransfer transfer,
+      ZoneMove move,
+      ZoneMover.Options options,
+      ZoneMover.ProgressListener listener) {
+    this.access = access;
+    this.transfer = transfer;
+    this.move = move;
+    this.options = options;
+    this.listener = listener;
+    nextScanNanos = access.getNanos();
+    nextFreezeNanos = nextScanNanos;
+    pauseStartNanos = nextScanNanos;
+  }
+
+  /** Returns the source's status once it is sealed or cancelled. */
+  ZoneMoveStatus copyAndSeal() throws IOException {
+    source = transfer.inspectSource();
+    if (isOpen()) {
+      target = transfer.prepareTarget();
+    }
+    while (isOpen() && !isCaughtUp()) {
+      copyNextPage();
+      listener.onProgress(source, "copying");
+    }
+    long startNanos = access.getNanos();
+    // A consumer that has yet to reach these would make a freeze fail.
+    long sourceSequence = source.getLastChangeSequence();
+    long targetSequence = target.getSequence();
+    while (isOpen()) {
+      String obstacle = findObstacle(sourceSequence, targetSequence);
+      if (obstacle == null && trySeal()) {
+        break;
+      }
+      if (obstacle == null && access.getNanos() - nextFreezeNanos >= 0) {
+        sealDuringFreeze();
+        sourceSequence = source.getLastChangeSequence();
+        continue;
+      }
+      String activity = obstacle == null ? "waiting to freeze again; " + freezeFailure : obstacle;
+      if (access.getNanos() - startNanos > options.timeout().toNanos()) {
+        throw new IOException(
+            "group=%d still serves %s, since the move is %s. Run this command again, or add --cancel"
+                .formatted(move.source(), move.selector(), activity));
+      }
+      listener.onProgress(source, activity);
+      access.sleep(POLL_DELAY);
+      target = transfer.inspectTarget();
+      copyClosedPages();
+    }
+    return source;
+  }
+
+  Duration getPause() {
+    return pause;
+  }
+
+  static boolean isAcknowledged(ZoneMoveStatus status, long sequence) {
+    return !status.hasAcknowledgedSequence() || status.getAcknowledgedSequence() >= sequence;
+  }
+
+  static String describeConsumer(int group, ZoneMoveStatus status, long sequence) {
+    return "waiting for consumer-%d, which has acknowledged sequence=%d of group=%d; expected %d"
+        .formatted(status.getSlowestConsumer(), status.getAcknowledgedSequence(), group, sequence);
+  }
+
+  private boolean isOpen() {
+    return source.getPhase() == ZoneMovePhase.ZONE_EXPORTING
+        || source.getPhase() == ZoneMovePhase.ZONE_FROZEN;
+  }
+
+  private boolean isCaughtUp() {
+    return source.getIsScanComplete() && target.getPageCount() == source.getPageCount();
+  }
+
+  private @Nullable String findObstacle(long sourceSequence, long targetSequence) {
+    if (!isAcknowledged(source, sourceSequence)) {
+      return describeConsumer(move.source(), source, sourceSequence);
+    }
+    if (!isAcknowledged(target, targetSequence)) {
+      return describeConsumer(move.target(), target, targetSequence);
+    }
+    return source.getOldestReservationAgeMs() > options.freezeTimeout().toMillis()
+        ? "waiting for a reservation in the zone with age_ms=%d, which `fenceline cluster status` lists"
+            .formatted(source.getOldestReservationAgeMs())
+        : null;
+  }
+
+  private void sealDuringFreeze() throws IOException {
+    pauseStartNanos = access.getNanos();
+    source = transfer.freezeZone(source.getFreezeCount(), options.freezeTimeout());
+    while (source.getPhase() == ZoneMovePhase.ZONE_FROZEN) {
+      copyClosedPages();
+      if (source.getPhase() == ZoneMovePhase.ZONE_FROZEN && !trySeal()) {
+        freezeFailure = "the last freeze has expired " + describeFreezeFailure();
+        access.sleep(FROZEN_POLL_DELAY);
+      }
+    }
+    if (freezeFailure.isEmpty()) {
+      freezeFailure = "the last freeze has expired during the copy of its pages";
+    }
+    nextFreezeNanos =
+        access.getNanos() + FREEZE_INTERVAL_MULTIPLE * options.freezeTimeout().toNanos();
+  }
+
+  private String describeFreezeFailure() {
+    return source.getUnsettledCount() > 0 || isAcknowledged(source, source.getLastChangeSequence())
+        ? "with unsettled_count=%d in the zone".formatted(source.getUnsettledCount())
+        : describeConsumer(move.source(), source, source.getLastChangeSequence());
+  }
+
+  /** Seals the zone and activates the target, unless the last status rules that out. */
+  private boolean trySeal() throws IOException {
+    if (!isCaughtUp()
+        || source.getHasOpenPage()
+        || source.getUnsettledCount() > 0
+        || !isAcknowledged(source, source.getLastChangeSequence())) {
+      return false;
+    }
+    long startNanos =
+        source.getPhase() == ZoneMovePhase.ZONE_FROZEN ? pauseStartNanos : access.getNanos();
+    Certificate certificate = transfer.sealZone(target.getDigest());
+    source = ZoneTransfer.parseStatus(certificate);
+    if (source.hasSeal()) {
+      target = transfer.activateTarget(certificate);
+      pause = Duration.ofNanos(access.getNanos() - startNanos);
+    }
+    return source.hasSeal();
+  }
+
+  private void copyClosedPages() throws IOException {
+    do {
+      copyNextPage();
+    } while (isOpen() && !isCaughtUp());
+  }
+
+  private void copyNextPage() throws IOException {
+    long delayNanos = nextScanNanos - access.getNanos();
+    if (delayNanos > 0 && !source.getIsScanComplete()) {
+      access.sleep(Duration.ofNanos(delayNanos));
+    }
+    long startNanos = access.getNanos();
+    long scannedByteCount = source.getScannedByteCount();
+    source = transfer.exportPage(target.getPageCount());
+    nextScanNanos =
+        startNanos
+            + Duration.ofSeconds(Math.max(0, source.getScannedByteCount() - scannedByteCount))
+                .dividedBy(options.bytesPerSecond())
+                .toNanos();
+    if (source.hasExportedPage()) {
+      target = transfer.importPage(source.getExportedPage());
+    }
+    if (isOpen()
+        && (target.getPhase() != ZoneMovePhase.ZONE_IMPORTING
+            || target.getPageCount() > source.getPageCount())) {
+      // Another command may have copied further pages since the source's status.
+      source = transfer.inspectSource();
+      if (isOpen()
+          && (target.getPhase() != ZoneMovePhase.ZONE_IMPORTING
+              || target.getPageCount() > source.getPageCount())) {
+        throw new IOException(
+            "group=%d has phase=%s and page_count=%d, but group=%d has page_count=%d. Run this command with --cancel"
+                .formatted(
+                    move.target(),
+                    target.getPhase(),
+                    target.getPageCount(),
+                    move.source(),
+                    source.getPageCount()));
+      }
+    }
+  }
+}

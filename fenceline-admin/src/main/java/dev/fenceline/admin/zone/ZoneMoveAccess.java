@@ -1,0 +1,29 @@
+package dev.fenceline.admin.zone;
+
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** The operator's requests and clock during a zone move. */
+public interface ZoneMoveAccess {
+  ClusterConfig getConfig();
+
+  /** Orders {@code step}, and waits for its certificate. A failure's cause is the client's. */
+  Certificate submitStep(int group, ZoneMoveRequest step) throws IOException;
+
+  /** Appends {@code change} to the membership log, unless {@code isDue} rejects the latest log. */
+  void publishChange(MembershipChange.Builder change, Predicate<MembershipLog> isDue)
+      throws IOException;
+
+  /** Waits until 5 replicas of {@code group} have applied every known change. */
+  void awaitMembership(int group) throws IOException;
+
+  long getNanos();
+
+  void sleep(Duration duration) throws IOException;
+}

@@ -1,0 +1,186 @@
+package dev.fenceline.admin.zone;
+
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import dev.fenceline.server.storage.backup.BackupManifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Starts, continues, cancels and purges zone moves. See docs/zone-move-protocol.md. */
+public final class ZoneMover {
+  /**
+   * @param bytesPerSecond limits the scan and the purge; the zone's new changes are never delayed
+   * @param timeout the longest time without progress
+   */
+  public record Options(long bytesPerSecond, Duration freezeTimeout, Duration timeout) {
+    public static final long DEFAULT_BYTES_PER_SECOND = 1 << 20;
+    public static final long DEFAULT_FREEZE_TIMEOUT_MS = 600;
+  }
+
+  /** Receives the source's status after each step of the copy, and what the move is waiting for. */
+  public interface ProgressListener {
+    void onProgress(ZoneMoveStatus source, String activity);
+  }
+
+  /**
+   * @param pause from the last freeze, or else the seal, to the activation; zero if an earlier
+   *     command has sealed the zone
+   */
+  public record Report(ZoneMove move, long byteCount, Duration pause) {}
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /** About what one step of a purge deletes. */
+  private static final long CLEARED_BYTES_PER_STEP = 128 << 10;
+
+  private final ZoneMoveAccess access;
+  private final Options options;
+  private final ProgressListener listener;
+
+  public ZoneMover(ZoneMoveAccess access, Options options, ProgressListener listener) {
+    this.access = access;
+    this.options = options;
+    this.listener = listener;
+  }
+
+  /** Signs the start of a move that {@link ZoneMovePreflight} has accepted. */
+  public ZoneMove startMove(ZoneMoveStart start) throws IOException {
+    int generation = access.getConfig().getGeneration();
+    access.publishChange(
+        MembershipChange.newBuilder().setZoneMoveStart(start),
+        log -> log.getGeneration() == generation);
+    ZoneMove move = access.getConfig().log().findOpenZoneMove();
+    if (move == null
+        || !move.selector().equals(start.getSelector())
+        || move.target() != start.getTarget()) {
+      throw new IOException(
+          "another command has changed the cluster meanwhile; run this command again");
+    }
+    return move;
+  }
+
+  /**
+   * Runs the open {@code move} to its end, which is a cancellation if the source has ordered one.
+   */
+  public Report finishMove(ZoneMove move) throws IOException {
+    // Each group must accept the target's verdicts before the target gives one.
+    awaitAllGroups();
+    ZoneTransfer transfer = new ZoneTransfer(this::runStep, move);
+    ZoneCopy copy = new ZoneCopy(access, transfer, move, options, listener);
+    ZoneMoveStatus source = copy.copyAndSeal();
+    return endMove(move, transfer, source, copy.getPause());
+  }
+
+  /** Cancels the open {@code move}, or completes it if its zone is already sealed. */
+  public Report cancelMove(ZoneMove move) throws IOException {
+    access.awaitMembership(move.source());
+    ZoneTransfer transfer = new ZoneTransfer(this::runStep, move);
+    return endMove(move, transfer, transfer.cancelMove(), Duration.ZERO);
+  }
+
+  /** Returns the group with the copy that an ended move has left behind. */
+  public static int getCopyGroup(ZoneMove move) {
+    return move.state() == ZoneMove.State.COMPLETED ? move.source() : move.target();
+  }
+
+  /**
+   * Deletes the source's copy of a completed move, or the target's of a cancelled one.
+   *
+   * @throws ConfigException if a completed move's target has none of {@code backups} from after it
+   */
+  public void purgeCopy(ZoneMove move, List<BackupManifest> backups) throws IOException {
+    int group = getCopyGroup(move);
+    access.awaitMembership(group);
+    ZoneTransfer transfer = new ZoneTransfer(this::runStep, move);
+    if (move.state() == ZoneMove.State.COMPLETED && !transfer.inspectSource().getIsCleared()) {
+      ZoneMoveStatus target = transfer.inspectTarget();
+      ZoneMovePreflight.checkBackups(
+          access.getConfig(),
+          move,
+          target.hasSeal() ? target.getActivationSequence() : Long.MAX_VALUE,
+          backups);
+    }
+    while (!transfer.clearNextRows(group).getIsCleared()) {
+      access.sleep(Duration.ofSeconds(CLEARED_BYTES_PER_STEP).dividedBy(options.bytesPerSecond()));
+    }
+  }
+
+  private Report endMove(
+      ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source, Duration pause)
+      throws IOException {
+    if (source.hasSeal()) {
+      awaitTargetConsumers(move, transfer, source);
+    }
+    access.publishChange(
+        transfer.createEnd(source.hasSeal() ? source.getSeal() : null),
+        log -> move.equals(log.findOpenZoneMove()));
+    awaitAllGroups();
+    // The acceptance of a restore may have ended the move first.
+    ZoneMove ended =
+        access.getConfig().log().listZoneMoves().stream()
+            .filter(other -> other.id() == move.id())
+            .findFirst()
+            .orElseThrow();
+    if (ended.state() == ZoneMove.State.CANCELLED) {
+      purgeCopy(ended, List.of());
+    }
+    return new Report(ended, source.getByteCount(), pause);
+  }
+
+  /**
+   * From the end on, a restore of both groups needs the pages in the record of the target's shard.
+   */
+  private void awaitTargetConsumers(ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source)
+      throws IOException {
+    ZoneMoveStatus target = transfer.activateTarget(source.getSeal(), /* isSealInLog= */ false);
+    long startNanos = access.getNanos();
+    while (!ZoneCopy.isAcknowledged(target, target.getActivationSequence())) {
+      String activity =
+          ZoneCopy.describeConsumer(move.target(), target, target.getActivationSequence());
+      if (hasTimedOut(startNanos)) {
+        throw new IOException(
+            "group=%d serves %s, but the move stays open: it is %s. Run this command again"
+                .formatted(move.target(), move.selector(), activity));
+      }
+      listener.onProgress(source, activity);
+      access.sleep(RETRY_DELAY);
+      target = transfer.inspectTarget();
+    }
+  }
+
+  private void awaitAllGroups() throws IOException {
+    for (int group = 0; group < access.getConfig().getActiveGroupCount(); group++) {
+      if (!access.getConfig().log().isExcluded(group)) {
+        access.awaitMembership(group);
+      }
+    }
+  }
+
+  /** Repeats a step that a group refuses for now, since a copy can take hours. */
+  private Certificate runStep(int group, ZoneMoveRequest.Builder step) throws IOException {
+    long startNanos = access.getNanos();
+    while (true) {
+      try {
+        return access.submitStep(group, step.build());
+      } catch (IOException exception) {
+        if (!(exception.getCause() instanceof FencelineException failure)
+            || !failure.isRetryable()
+            || failure.getCode() == FencelineException.Code.RESTORE_PENDING
+            || hasTimedOut(startNanos)) {
+          throw exception;
+        }
+        access.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private boolean hasTimedOut(long startNanos) {
+    return access.getNanos() - startNanos > options.timeout().toNanos();
+  }
+}
