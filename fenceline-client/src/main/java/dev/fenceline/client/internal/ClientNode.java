@@ -28,6 +28,7 @@ import dev.fenceline.client.internal.decision.BranchEncoder;
 import dev.fenceline.client.internal.decision.Coordinator;
 import dev.fenceline.client.internal.decision.Outcomes;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.client.internal.query.BranchParts;
 import dev.fenceline.client.internal.query.Compensator;
 import dev.fenceline.client.internal.query.Explainer;
@@ -60,6 +61,7 @@ public final class ClientNode implements ClientEndpoint {
   private final GroupSessions sessions;
   private final Coordinator coordinator;
   private final Dispatcher dispatcher;
+  private final ZoneRouter router;
   private final BranchEncoder encoder;
   private final Operations operations;
   private final Queries queries;
@@ -76,8 +78,10 @@ public final class ClientNode implements ClientEndpoint {
     Consumer<Fork> reportEvidence =
         fork -> Listeners.notifyListener(() -> options.evidenceListener().accept(fork.evidence()));
     this.sessions = new GroupSessions(environment, ticker, outages, onFork.andThen(reportEvidence));
+    this.router = new ZoneRouter(environment, dispatcher, sessions, options.timeout());
     this.encoder =
-        new BranchEncoder(environment.membership(), environment.keyring().getPrincipal());
+        new BranchEncoder(
+            environment.membership(), router::getShardMap, environment.keyring().getPrincipal());
     this.coordinator =
         new Coordinator(
             environment,
@@ -85,12 +89,13 @@ public final class ClientNode implements ClientEndpoint {
             ticker,
             dispatcher,
             sessions,
+            router,
             encoder,
             this::readFirstLease,
             this::readOutcomeAnswer);
     this.operations = new Operations(environment, dispatcher, sessions);
-    this.queries = new Queries(coordinator, encoder, operations);
-    this.snapshots = new SnapshotOpener(environment, dispatcher, sessions, encoder);
+    this.queries = new Queries(coordinator, router, encoder, operations);
+    this.snapshots = new SnapshotOpener(environment, dispatcher, sessions, router, encoder);
     this.onClose = onClose;
   }
 
@@ -217,7 +222,8 @@ public final class ClientNode implements ClientEndpoint {
 
   @Override
   public CompletableFuture<Explanation> explainDecision(DecisionId id) {
-    return new Explainer(getConfig(), dispatcher, coordinator, queries, operations)
+    return new Explainer(
+            getConfig(), router.getShardMap(), dispatcher, coordinator, queries, operations)
         .explainDecision(id);
   }
 

@@ -242,11 +242,14 @@ public final class DecisionRoutes {
         .completeOnTimeout(unknown, timeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** With an implicit date, {@code ranking} may name the winner's effects under another date. */
-  private static Outcome applyRanking(
-      DecisionId id, List<BranchId> ranking, Outcome.Certified recorded) {
+  /**
+   * With an implicit date, or after a zone move, {@code ranking} may name the winner's effects
+   * under another id.
+   */
+  private Outcome applyRanking(DecisionId id, List<BranchId> ranking, Outcome.Certified recorded) {
     Outcome outcome = recorded.applyRanking(ranking);
-    if (id.isDateImplicit() && outcome instanceof Outcome.Conflict(var winner)) {
+    if (outcome instanceof Outcome.Conflict(var winner)
+        && (id.isDateImplicit() || !client.getConfig().getShardMap().moves().isEmpty())) {
       throw new Problem(
           409,
           "NOT_LAUNCHED",

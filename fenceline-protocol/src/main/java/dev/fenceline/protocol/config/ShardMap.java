@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,11 @@ import org.jspecify.annotations.Nullable;
 public record ShardMap(Map<String, Terminal> terminals, List<ZoneMove> moves) {
   /** Returns the number of completed moves. Two maps with the same version route alike. */
   public int getVersion() {
-    return (int) moves.stream().filter(ShardMap::isCompleted).count();
+    int version = 0;
+    for (int index = 0; index < moves.size(); index++) {
+      version += isCompleted(moves.get(index)) ? 1 : 0;
+    }
+    return version;
   }
 
   /** Returns the map after its first {@code version} completed moves. */
@@ -42,6 +47,13 @@ public record ShardMap(Map<String, Terminal> terminals, List<ZoneMove> moves) {
     List<ZoneMove> newMoves = new ArrayList<>(moves);
     newMoves.set(moves.size() - 1, open.withState(ZoneMove.State.COMPLETED));
     return new ShardMap(terminals, List.copyOf(newMoves));
+  }
+
+  /** Lists the map at each version, and then as the open move would leave it. */
+  public List<ShardMap> listVersions() {
+    ZoneMove open = findOpenMove();
+    ShardMap last = open == null ? this : withCompletedMove(open.id());
+    return IntStream.rangeClosed(0, last.getVersion()).mapToObj(last::truncateTo).toList();
   }
 
   public @Nullable ZoneMove findOpenMove() {

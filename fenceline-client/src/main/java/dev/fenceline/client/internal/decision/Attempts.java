@@ -100,6 +100,7 @@ final class Attempts {
             .setIsClockChecked(terms.isClockChecked())
             .setRetentionDate(decision.retentionDate)
             .setIsLast(terms.isLast());
+    Verdicts.setHomeGroup(builder, decision.router.getShardMap(), decision.homeGroup);
     selection
         .getCandidates()
         .forEach(
@@ -114,7 +115,7 @@ final class Attempts {
               .setGroup(group)
               .setEpoch(session.view.getEpoch())
               .setIsVoteSkipped(group != decision.homeGroup && !selection.needsVote(group))
-              .addAllLeaseOrigins(decision.leaseOrigins.getOrDefault(group, List.of()))
+              .addAllLeaseOrigins(decision.listLeaseOrigins(group))
               .setExpiryMs(
                   decision.expiryCorrections.correctExpiryMs(
                       group,

@@ -10,12 +10,14 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartWriter;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Routes names to groups, checks grants and encodes branches, on the caller's thread. */
@@ -24,8 +26,10 @@ public final class BranchEncoder {
   private static final class ZoneRoute {
     final byte[] zone;
     final int group;
+    final ShardMap shardMap;
 
-    ZoneRoute(byte[] zone, int group) {
+    ZoneRoute(byte[] zone, int group, ShardMap shardMap) {
+      this.shardMap = shardMap;
       this.zone = zone;
       this.group = group;
     }
@@ -41,19 +45,25 @@ public final class BranchEncoder {
   private final @Nullable ZoneRoute[] recentZones = new ZoneRoute[1 << 12];
 
   private final Membership membership;
+  private final Supplier<ShardMap> currentMap;
   private final Principal principal;
 
-  public BranchEncoder(Membership membership, Principal principal) {
+  /** {@code currentMap} returns another instance after each change of the configuration. */
+  public BranchEncoder(Membership membership, Supplier<ShardMap> currentMap, Principal principal) {
     this.membership = membership;
-    membership.addListener(config -> Arrays.fill(recentZones, null));
+    this.currentMap = currentMap;
     this.principal = principal;
   }
 
   /** Validates the key of a decision that the principal acts on, and returns its home group. */
   public int routeDecision(DecisionKey decision) {
+    return routeDecision(decision, currentMap.get());
+  }
+
+  int routeDecision(DecisionKey decision, ShardMap shardMap) {
     checkDecision(decision);
     byte[] home = decision.getHome().getBytes(StandardCharsets.UTF_8);
-    return routeZone(home, home.length);
+    return routeZone(shardMap, home, home.length);
   }
 
   public void checkDecision(DecisionKey decision) {
@@ -64,8 +74,12 @@ public final class BranchEncoder {
 
   /** Returns the group of a zone or resource that the principal reads. */
   public int routeRead(String zoneOrResource) {
+    return routeRead(zoneOrResource, currentMap.get());
+  }
+
+  public int routeRead(String zoneOrResource, ShardMap shardMap) {
     checkTerminalSpelling(zoneOrResource);
-    int group = membership.getConfig().getGroup(zoneOrResource);
+    int group = shardMap.getGroup(zoneOrResource);
     if (principal.role() == Principal.Role.COORDINATOR) {
       checkGrant(zoneOrResource);
     }
@@ -82,6 +96,7 @@ public final class BranchEncoder {
     if (isNewInput) {
       InputRules.throwIfPresent(InputRules.describeDecision(decision));
     }
+    ShardMap shardMap = currentMap.get();
     PartSplitter splitter = SPLITTER.get();
     splitter.clear();
     byte[] partIndexes = new byte[branch.effects().size()];
@@ -101,13 +116,16 @@ public final class BranchEncoder {
       byte[] resource = effect.resource().getBytes(StandardCharsets.UTF_8);
       int zoneLength = PartWriter.findZoneLength(resource);
       int writerIndex =
-          splitter.appendEffect(routeZone(resource, zoneLength), effect, resource, zoneLength);
+          splitter.appendEffect(
+              routeZone(shardMap, resource, zoneLength), effect, resource, zoneLength);
       if (writerIndex < 0) {
         throw createSpanException(homeGroup, branch);
       }
       partIndexes[effectIndex++] = (byte) writerIndex;
     }
-    var encoded = new EncodedBranch(decision, splitter.createParts(partIndexes), partIndexes);
+    var encoded =
+        new EncodedBranch(
+            decision, splitter.createParts(partIndexes), partIndexes, shardMap.getVersion());
     encoded.hasAmbiguousCondition = hasAmbiguousCondition;
     if (encoded.parts.size() == Limits.MAX_GROUPS_PER_ATTEMPT
         && encoded.findPart(homeGroup) == null) {
@@ -119,25 +137,26 @@ public final class BranchEncoder {
   private IllegalArgumentException createSpanException(int homeGroup, Branch branch) {
     BitSet groups = new BitSet();
     groups.set(homeGroup);
-    branch
-        .effects()
-        .forEach(effect -> groups.set(membership.getConfig().getGroup(effect.resource())));
+    branch.effects().forEach(effect -> groups.set(currentMap.get().getGroup(effect.resource())));
     return new IllegalArgumentException(
         "the branch and its home span %d groups; the limit is %d"
             .formatted(groups.cardinality(), Limits.MAX_GROUPS_PER_ATTEMPT));
   }
 
   /** Returns the group of the zone in the first {@code length} elements of {@code name}. */
-  private int routeZone(byte[] name, int length) {
+  @SuppressWarnings("ReferenceEquality")
+  private int routeZone(ShardMap shardMap, byte[] name, int length) {
     int hash = 0;
     for (int index = 0; index < length; index++) {
       hash = hash * 31 + name[index];
     }
     int slot = hash & (recentZones.length - 1);
     ZoneRoute route = recentZones[slot];
-    if (route == null || !Arrays.equals(route.zone, 0, route.zone.length, name, 0, length)) {
+    if (route == null
+        || route.shardMap != shardMap
+        || !Arrays.equals(route.zone, 0, route.zone.length, name, 0, length)) {
       String zone = new String(name, 0, length, StandardCharsets.UTF_8);
-      route = new ZoneRoute(Arrays.copyOf(name, length), membership.getConfig().getGroup(zone));
+      route = new ZoneRoute(Arrays.copyOf(name, length), shardMap.getGroup(zone), shardMap);
       checkGrant(zone);
       recentZones[slot] = route;
     }

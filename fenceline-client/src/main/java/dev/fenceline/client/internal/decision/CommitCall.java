@@ -8,8 +8,8 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.client.internal.group.Submission;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
@@ -139,6 +139,9 @@ final class CommitCall extends PendingCall<Outcome>
         || (state instanceof CommitState.Redirected redirected && redirected.followsRefusal())) {
       return "any earlier outcome, since a group refuses new attempts";
     }
+    if (decision.isPaused()) {
+      return "the move of a zone";
+    }
     if (windows.isWaiting()) {
       return "group=" + windows.getLastGroup() + " to answer this client's earlier commits";
     }
@@ -151,6 +154,12 @@ final class CommitCall extends PendingCall<Outcome>
 
   void startAttemptIfReady() {
     if (isFinished() || !(state instanceof CommitState.Preparing)) {
+      return;
+    }
+    if (!decision.updateRouting()) {
+      if (decision.routingFailure != null) {
+        failUnlessDecided(decision.routingFailure);
+      }
       return;
     }
     CandidateSelector selection =
@@ -230,9 +239,21 @@ final class CommitCall extends PendingCall<Outcome>
             attempts.getNowNanos()));
     List<Infeasibility> failures = isReplay ? List.of() : ranking.getFailures();
     complete(
-        Outcomes.createOutcome(
-                verdicts.retention, id, verdict, certificate, isReplay, failures, attemptCount)
-            .applyRanking(ranking.listBranchIds(null)));
+        rankOutcome(
+            Outcomes.createOutcome(
+                verdicts.retention, id, verdict, certificate, isReplay, failures, attemptCount)));
+  }
+
+  private Outcome.Certified rankOutcome(Outcome.Certified outcome) {
+    return ranking.rankOutcome(outcome, decision.router.getShardMap());
+  }
+
+  List<EncodedBranch> getBranches() {
+    return ranking.getBranches();
+  }
+
+  boolean isAttempting() {
+    return state instanceof CommitState.Attempting;
   }
 
   @Override
@@ -257,6 +278,9 @@ final class CommitCall extends PendingCall<Outcome>
       return;
     }
 
+    if (ZoneRouter.isMoveRelease(release)) {
+      decision.pauseForMove();
+    }
     FencelineException refusal =
         retries.recordRelease(ended, release, certificate, launchProbes, getDeadlineNanos());
     if (refusal != null) {
@@ -281,7 +305,11 @@ final class CommitCall extends PendingCall<Outcome>
   @Override
   public void onRefused(FencelineException refusal) {
     clearAttempt();
-    reportRefusal(refusal);
+    if (ZoneRouter.isMoveFailure(refusal)) {
+      decision.pauseForMove();
+    } else {
+      reportRefusal(refusal);
+    }
   }
 
   /** A release can precede the home's search for an outcome on another date, or omit it. */
@@ -298,10 +326,8 @@ final class CommitCall extends PendingCall<Outcome>
       takeAttempt().detach();
     }
     state = new CommitState.Redirected(state instanceof CommitState.ReadingOutcome);
-    DecisionKey decidedKey = decided.toKey();
-    decision.decidedKey = decidedKey;
-    verdicts.redirectToOutcome(
-        this, decided, outcome -> outcome.applyRanking(ranking.listBranchIds(decidedKey)));
+    decision.decidedKey = decided.toKey();
+    verdicts.redirectToOutcome(this, decided, this::rankOutcome);
   }
 
   /** Ends the call without signing an attempt, which would stay in doubt without a release. */
@@ -371,7 +397,7 @@ final class CommitCall extends PendingCall<Outcome>
 
   private void awaitLaunch(PartLaunch launch) {
     missingLaunch = launch;
-    if (launch.failure == null) {
+    if (launch.failure == null || ZoneRouter.isMoveFailure(launch.failure)) {
       launch.requestRun(true);
     } else {
       fail(launch.failure);

@@ -3,6 +3,8 @@ package dev.fenceline.client.internal.decision;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
 import java.util.ArrayList;
@@ -43,13 +45,19 @@ final class CommitRanking {
     return isRejectionAllowed && lastIndex == ranking.size() - 1 && !needsReleaseCheck(lastIndex);
   }
 
-  /** Returns the ids that the ranking has under {@code key}, or as launched if it is null. */
-  List<BranchId> listBranchIds(@Nullable DecisionKey key) {
+  /** Finds the winner in the ranking, also under another date or another version of the map. */
+  Outcome.Certified rankOutcome(Outcome.Certified outcome, ShardMap shardMap) {
     List<BranchId> ids = new ArrayList<>(ranking.size());
-    for (EncodedBranch branch : ranking) {
-      ids.add(key == null ? branch.id : branch.computeId(key));
+    ranking.forEach(branch -> ids.add(branch.id));
+    if (outcome instanceof Outcome.Committed winner && !ids.contains(winner.branchId())) {
+      DecisionKey key = winner.decision().toKey();
+      for (int index = 0; index < ids.size(); index++) {
+        if (ranking.get(index).hasId(winner.branchId(), key, shardMap)) {
+          ids.set(index, winner.branchId());
+        }
+      }
     }
-    return ids;
+    return outcome.applyRanking(ids);
   }
 
   /**

@@ -13,20 +13,18 @@ import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.Permits;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.OutcomeAnswer;
-import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -42,6 +40,9 @@ public final class Coordinator {
    * @param commitWaits what each running commit is waiting for
    */
   public record Progress(Set<Integer> groups, boolean isSpeculating, List<String> commitWaits) {}
+
+  /** Identifies the lease or window that one effect of a compensation releases or restores. */
+  public record LeaseOrigin(String resource, long origin) {}
 
   private final ClientOptions options;
   private final Membership membership;
@@ -60,6 +61,7 @@ public final class Coordinator {
       Ticker ticker,
       Dispatcher dispatcher,
       GroupSessions sessions,
+      ZoneRouter router,
       BranchEncoder encoder,
       BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader,
       Function<DecisionId, CompletableFuture<OutcomeAnswer>> outcomeReader) {
@@ -69,9 +71,9 @@ public final class Coordinator {
     this.dispatcher = dispatcher;
     this.sessions = sessions;
     this.encoder = encoder;
-    this.launchers = new Launchers(environment, ticker, sessions);
+    this.launchers = new Launchers(environment, ticker, sessions, router);
     this.attempts = new Attempts(environment, sessions, options.fallbackPolicy());
-    this.verdicts = new Verdicts(environment, dispatcher, sessions, outcomeReader);
+    this.verdicts = new Verdicts(environment, dispatcher, sessions, router, outcomeReader);
     this.decisionPermits = new Permits("maxDecisionCount", options.maxDecisionCount());
   }
 
@@ -98,24 +100,16 @@ public final class Coordinator {
    * infeasible, it fails with an {@link InfeasibleException}.
    */
   public CompletableFuture<Outcome> commitCompensation(
-      DecisionId id,
-      SortedMap<Integer, List<Effect>> effectsByGroup,
-      Map<Integer, List<Long>> leaseOrigins,
-      long retentionDate) {
-    List<EncodedBranch.Part> parts = new ArrayList<>();
-    var partIndexes = new ByteArrayOutputStream();
-    effectsByGroup.forEach(
-        (group, effects) -> {
-          effects.forEach(effect -> partIndexes.write(parts.size()));
-          parts.add(new EncodedBranch.Part(group, PartCodec.encodePart(effects)));
-        });
+      DecisionId id, List<Effect> effects, List<LeaseOrigin> leaseOrigins, long retentionDate) {
     DecisionKey key = id.toKey();
+    ShardMap shardMap = launchers.router.getShardMap();
     var decision =
         new LiveDecision(
             launchers,
             id,
             key,
-            getHomeGroup(id),
+            shardMap,
+            encoder.routeRead(id.home(), shardMap),
             DecisionListener.NONE,
             /* isSpeculationEnabled= */ false);
     decision.leaseOrigins = leaseOrigins;
@@ -125,7 +119,7 @@ public final class Coordinator {
     return startCommit(
         decision,
         id,
-        List.of(new EncodedBranch(key, parts, partIndexes.toByteArray())),
+        List.of(EncodedBranch.splitEffects(key, effects, shardMap)),
         getDefaultTimeout(),
         CertificateFormat.VERDICT);
   }
@@ -204,8 +198,15 @@ public final class Coordinator {
           "id.isCompensation=true; only compensate commits under such an id");
     }
     DecisionKey key = id.toKey();
+    ShardMap shardMap = launchers.router.getShardMap();
     return new LiveDecision(
-        launchers, id, key, encoder.routeDecision(key), listener, options.isSpeculationEnabled());
+        launchers,
+        id,
+        key,
+        shardMap,
+        encoder.routeDecision(key, shardMap),
+        listener,
+        options.isSpeculationEnabled());
   }
 
   private List<EncodedBranch> encodeBranches(LiveDecision decision, List<Branch> branches) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -77,7 +78,8 @@ final class DecisionHandle implements Decision {
   @Override
   public synchronized BranchId addBranch(Branch branch) {
     checkSpeculating();
-    EncodedBranch encoded = encoder.encodeBranch(decision.key, decision.homeGroup, branch);
+    EncodedBranch encoded =
+        encoder.encodeBranch(decision.key, encoder.routeDecision(decision.key), branch);
     if (!getBranchIds().contains(encoded.id)) {
       checkBranchCount(branches.size() + 1);
       dispatcher.execute(() -> decision.addBranches(List.of(encoded)));
@@ -181,10 +183,14 @@ final class DecisionHandle implements Decision {
         return branch;
       }
     }
-    DecisionKey decidedKey = decision.decidedKey;
     for (EncodedBranch branch : branches) {
-      if (branch.id.equals(branchId)
-          || (decidedKey != null && branch.computeId(decidedKey).equals(branchId))) {
+      if (branch.id.equals(branchId)) {
+        return branch;
+      }
+    }
+    DecisionKey key = Objects.requireNonNullElse(decision.decidedKey, decision.key);
+    for (EncodedBranch branch : branches) {
+      if (branch.hasId(branchId, key, decision.router.getShardMap())) {
         return branch;
       }
     }

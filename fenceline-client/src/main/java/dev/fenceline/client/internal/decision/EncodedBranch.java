@@ -9,8 +9,11 @@ import dev.fenceline.client.Speculation;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.internal.group.GroupView;
 import dev.fenceline.client.internal.group.Submission;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectList;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.Candidate;
@@ -18,12 +21,14 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.PartReference;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -95,18 +100,31 @@ final class EncodedBranch {
     }
   }
 
+  /** The id of the launch. A zone move can change the parts, and so the id that commits. */
   final BranchId id;
-  final List<Part> parts;
+
+  /**
+   * The parts under {@link #routingVersion}. Only the client's thread uses them after the launch.
+   */
+  List<Part> parts;
+
+  int routingVersion;
 
   /** For each effect of the branch, the index of its part. */
-  private final byte[] partIndexes;
+  private byte[] partIndexes;
+
+  private final List<Part> launchedParts;
+  private final byte[] launchedPartIndexes;
 
   /** Whether a release or an expected version has a name or time that only older state can have. */
   boolean hasAmbiguousCondition;
 
-  EncodedBranch(DecisionKey decision, List<Part> parts, byte[] partIndexes) {
+  EncodedBranch(DecisionKey decision, List<Part> parts, byte[] partIndexes, int routingVersion) {
     this.partIndexes = partIndexes;
     this.parts = List.copyOf(parts);
+    this.launchedParts = this.parts;
+    this.launchedPartIndexes = partIndexes;
+    this.routingVersion = routingVersion;
     ByteString branchId = Digests.computeBranchId(decision, createCandidate(parts));
     this.id = new BranchId(branchId);
     parts.forEach(part -> part.branchId = branchId);
@@ -115,9 +133,73 @@ final class EncodedBranch {
     }
   }
 
-  /** Returns the id that the same effects have in another decision. */
-  BranchId computeId(DecisionKey decision) {
-    return new BranchId(Digests.computeBranchId(decision, createCandidate(parts)));
+  /** Throws {@link IllegalArgumentException} if a part is too large. */
+  static EncodedBranch splitEffects(DecisionKey decision, List<Effect> effects, ShardMap shardMap) {
+    SortedMap<Integer, List<Effect>> effectsByGroup = new TreeMap<>();
+    int[] groups =
+        effects.stream().mapToInt(effect -> shardMap.getGroup(effect.resource())).toArray();
+    for (int index = 0; index < groups.length; index++) {
+      effectsByGroup
+          .computeIfAbsent(groups[index], group -> new ArrayList<>())
+          .add(effects.get(index));
+    }
+    List<Part> parts = new ArrayList<>();
+    effectsByGroup.forEach((group, part) -> parts.add(new Part(group, PartCodec.encodePart(part))));
+    byte[] partIndexes = new byte[groups.length];
+    for (int index = 0; index < groups.length; index++) {
+      partIndexes[index] = (byte) effectsByGroup.headMap(groups[index]).size();
+    }
+    return new EncodedBranch(decision, parts, partIndexes, shardMap.getVersion());
+  }
+
+  /** Returns whether {@code shardMap} routes each effect to the group of its part. */
+  boolean isRoutedBy(ShardMap shardMap) {
+    if (routingVersion == shardMap.getVersion()) {
+      return true;
+    }
+    int index = 0;
+    for (Effect effect : getEffects()) {
+      if (shardMap.getGroup(effect.resource()) != parts.get(partIndexes[index++]).group) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Takes the parts of {@code routed}, which has the same effects. */
+  void replaceParts(EncodedBranch routed) {
+    parts = routed.parts;
+    partIndexes = routed.partIndexes;
+  }
+
+  /** Returns the id of the current parts. */
+  ByteString getRoutedId() {
+    return parts.get(0).branchId;
+  }
+
+  /**
+   * Returns whether the effects have {@code branchId} in {@code decision}, under any version of
+   * {@code shardMap}. Any thread may call this.
+   */
+  boolean hasId(BranchId branchId, DecisionKey decision, ShardMap shardMap) {
+    if (Digests.computeBranchId(decision, createCandidate(launchedParts))
+        .equals(branchId.bytes())) {
+      return true;
+    }
+    if (shardMap.moves().isEmpty()) {
+      return false;
+    }
+    List<Effect> effects = List.copyOf(getEffects());
+    for (ShardMap version : shardMap.listVersions()) {
+      try {
+        if (splitEffects(decision, effects, version).id.equals(branchId)) {
+          return true;
+        }
+      } catch (IllegalArgumentException oversized) {
+        // The branch cannot have committed under that version.
+      }
+    }
+    return false;
   }
 
   static Candidate createCandidate(List<Part> parts) {
@@ -187,9 +269,9 @@ final class EncodedBranch {
   }
 
   EffectList getEffects() {
-    byte[][] encodings = new byte[parts.size()][];
-    Arrays.setAll(encodings, index -> parts.get(index).bytes);
-    return new EffectList(encodings, partIndexes);
+    byte[][] encodings = new byte[launchedParts.size()][];
+    Arrays.setAll(encodings, index -> launchedParts.get(index).bytes);
+    return new EffectList(encodings, launchedPartIndexes);
   }
 
   Speculation createSpeculation() {

@@ -108,7 +108,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   void withdrawPart(PartLaunch launch, EncodedBranch branch) {
     if (launch.id != 0) {
-      sender.addWithdrawal(branch.id.bytes());
+      sender.addWithdrawal(branch.getRoutedId());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.decision;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
@@ -16,6 +17,7 @@ import java.util.Set;
 /** The launcher of each group, and the live decisions, whose count measures the client's load. */
 final class Launchers {
 
+  final ZoneRouter router;
   private final Environment environment;
   private final Ticker ticker;
   private final GroupSessions sessions;
@@ -28,7 +30,9 @@ final class Launchers {
    */
   private final TokenBucket directDecisions;
 
-  Launchers(Environment environment, Ticker ticker, GroupSessions sessions) {
+  Launchers(Environment environment, Ticker ticker, GroupSessions sessions, ZoneRouter router) {
+    this.router = router;
+    router.addListener(() -> listDecisions().forEach(LiveDecision::followMove));
     this.environment = environment;
     this.ticker = ticker;
     this.sessions = sessions;

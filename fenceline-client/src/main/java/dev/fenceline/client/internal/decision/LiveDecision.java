@@ -3,26 +3,44 @@ package dev.fenceline.client.internal.decision;
 import dev.fenceline.client.CommitTrace;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.call.Listeners;
 import dev.fenceline.client.internal.call.Permits;
+import dev.fenceline.client.internal.group.ZoneRouter;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A decision's branches and launches, on the client's thread. */
 final class LiveDecision {
   final DecisionId id;
   final DecisionKey key;
-  final int homeGroup;
+  final ZoneRouter router;
   final boolean isSpeculationEnabled;
+  int homeGroup;
+
+  /** The map under which the home was routed. A branch can have another version. */
+  private ShardMap shardMap;
+
+  /** Set if a move has merged parts into one that is too large. */
+  @Nullable FencelineException routingFailure;
+
+  /** Whether every branch is known to be routed by {@link #shardMap}. */
+  private boolean areBranchesRouted = true;
+
+  private boolean isPaused;
   int expiredAttemptCount;
   int exceededWindowCount;
 
-  /** For a compensation, the origins of the leases that it releases or restores, by group. */
-  Map<Integer, List<Long>> leaseOrigins = Map.of();
+  /** For a compensation, the origins of the leases that it releases or restores, in order. */
+  List<Coordinator.LeaseOrigin> leaseOrigins = List.of();
 
   /** For a compensation, the retention date of an original that outlasts its own date, or 0. */
   long retentionDate;
@@ -47,12 +65,15 @@ final class LiveDecision {
       Launchers launchers,
       DecisionId id,
       DecisionKey key,
+      ShardMap shardMap,
       int homeGroup,
       DecisionListener listener,
       boolean isSpeculationEnabled) {
     this.launchers = launchers;
     this.id = id;
     this.key = key;
+    this.router = launchers.router;
+    this.shardMap = shardMap;
     this.homeGroup = homeGroup;
     this.listener = listener;
     this.isSpeculationEnabled = isSpeculationEnabled;
@@ -66,6 +87,7 @@ final class LiveDecision {
 
   void addBranches(List<EncodedBranch> added) {
     branches.addAll(added);
+    noteRouting(added);
     if (permits != null && isSpeculationEnabled) {
       int firstNew = launches.size();
       createLaunches(added);
@@ -73,6 +95,109 @@ final class LiveDecision {
         launch.requestRun(false);
       }
     }
+  }
+
+  private void noteRouting(List<EncodedBranch> added) {
+    for (EncodedBranch branch : added) {
+      areBranchesRouted &= branch.routingVersion == shardMap.getVersion();
+    }
+  }
+
+  List<Long> listLeaseOrigins(int group) {
+    return leaseOrigins.isEmpty()
+        ? List.of()
+        : leaseOrigins.stream()
+            .filter(lease -> shardMap.getGroup(lease.resource()) == group)
+            .map(Coordinator.LeaseOrigin::origin)
+            .toList();
+  }
+
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Holds back launches and attempts until the move that has refused one has progressed. */
+  void pauseForMove() {
+    if (!isPaused) {
+      isPaused = true;
+      router.awaitRouting(
+          shardMap.getVersion(),
+          () -> {
+            isPaused = false;
+            followMove();
+          });
+    }
+  }
+
+  /** Launches again what a move has refused or routed elsewhere, and resumes the calls. */
+  void followMove() {
+    if (hasLaunches()) {
+      if (updateRouting()) {
+        launches.stream()
+            .filter(launch -> ZoneRouter.isMoveFailure(launch.failure))
+            .forEach(launch -> launch.requestRun(isAwaited()));
+      }
+      notifyCalls();
+    }
+  }
+
+  /**
+   * Routes the home and the branches by the current map, and returns whether an attempt may start.
+   * The results of a running attempt name its parts, so they change only between attempts.
+   */
+  boolean updateRouting() {
+    ShardMap current = router.getShardMap();
+    if (isPaused || routingFailure != null) {
+      return false;
+    }
+    if (areBranchesRouted && current.getVersion() == shardMap.getVersion()) {
+      return true;
+    }
+    if (commits.stream().anyMatch(CommitCall::isAttempting)) {
+      return false;
+    }
+    Set<EncodedBranch> all = new LinkedHashSet<>(branches);
+    commits.forEach(commit -> all.addAll(commit.getBranches()));
+    Map<EncodedBranch, EncodedBranch> moved = new LinkedHashMap<>();
+    try {
+      all.stream()
+          .filter(branch -> !branch.isRoutedBy(current))
+          .forEach(
+              branch ->
+                  moved.put(branch, EncodedBranch.splitEffects(key, branch.getEffects(), current)));
+    } catch (IllegalArgumentException exception) {
+      routingFailure =
+          new FencelineException(
+              FencelineException.Code.INVALID_ARGUMENT,
+              "after a zone move, " + exception.getMessage());
+      return false;
+    }
+    all.forEach(branch -> branch.routingVersion = current.getVersion());
+    shardMap = current;
+    areBranchesRouted = true;
+    int earlierHome = homeGroup;
+    homeGroup = current.getGroup(key.getHome());
+    if (homeGroup != earlierHome || !moved.isEmpty()) {
+      relaunchBranches(all, moved);
+    }
+    return true;
+  }
+
+  private void relaunchBranches(Set<EncodedBranch> all, Map<EncodedBranch, EncodedBranch> moved) {
+    List<EncodedBranch> launched =
+        all.stream().filter(branch -> branch.parts.get(0).launch != null).toList();
+    for (PartLaunch launch : launches) {
+      // The withdrawal of an unchanged branch could overtake its new launch.
+      launch.branches.stream()
+          .filter(moved::containsKey)
+          .forEach(branch -> launch.launcher.withdrawPart(launch, branch));
+      launch.launcher.endLaunch(launch, false);
+    }
+    launches.clear();
+    moved.forEach(EncodedBranch::replaceParts);
+    homeLaunch = findOrCreateLaunch(homeGroup, 0);
+    attachLaunches(launched, 0);
+    launches.forEach(launch -> launch.requestRun(isAwaited()));
   }
 
   void withdrawBranch(EncodedBranch branch) {
@@ -122,6 +247,7 @@ final class LiveDecision {
   /** Ends the speculation phase, and sends every launch of {@code ranking} that is not running. */
   void addCommit(CommitCall commit, List<EncodedBranch> ranking) {
     commits.add(commit);
+    noteRouting(ranking);
     releasePermit();
     createLaunches(ranking);
     for (PartLaunch launch : launches) {
@@ -169,6 +295,9 @@ final class LiveDecision {
   }
 
   void onRunFinished(PartLaunch launch, long previousEpoch) {
+    if (ZoneRouter.isMoveFailure(launch.failure)) {
+      pauseForMove();
+    }
     DecisionListener.RerunCause cause = launch.rerunCause;
     if (cause != null && launch.failure == null) {
       launch.rerunCause = null;
@@ -197,6 +326,10 @@ final class LiveDecision {
       homeLaunch = findOrCreateLaunch(homeGroup, firstNew);
       launchers.addDecision(this);
     }
+    attachLaunches(launched, firstNew);
+  }
+
+  private void attachLaunches(List<EncodedBranch> launched, int firstNew) {
     for (EncodedBranch branch : launched) {
       for (EncodedBranch.Part part : branch.parts) {
         if (part.launch == null || part.launch.state == PartLaunch.State.ENDED) {

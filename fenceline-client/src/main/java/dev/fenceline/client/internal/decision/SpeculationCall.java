@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.decision;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.client.internal.call.PendingCall;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,11 +48,15 @@ final class SpeculationCall extends PendingCall<List<Speculation>> {
               FencelineException.Code.CLOSED, "the decision ended before every branch had run"));
       return;
     }
+    if (decision.routingFailure != null) {
+      fail(decision.routingFailure);
+      return;
+    }
     boolean isComplete = true;
     for (PartLaunch launch : decision.getLaunches()) {
       if (isAwaited(launch)) {
         isComplete = false;
-        if (launch.failure != null) {
+        if (launch.failure != null && !ZoneRouter.isMoveFailure(launch.failure)) {
           fail(launch.failure);
           return;
         }

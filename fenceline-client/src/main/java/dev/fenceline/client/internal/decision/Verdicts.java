@@ -9,10 +9,11 @@ import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.VoteCertificates;
-import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.RetentionPolicy;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -35,6 +36,7 @@ import dev.fenceline.protocol.wire.Verdict;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -53,12 +55,8 @@ final class Verdicts {
     private long abortNonce;
     private long retryAtNanos = scheduler.getMonotonicNanos();
 
-    VerdictCall(DecisionId id, Request.Builder request) {
-      super(
-          sessions,
-          membership.getConfig().getGroup(id.home()),
-          request,
-          createMatcher(id, request));
+    VerdictCall(DecisionId id, int homeGroup, Request.Builder request) {
+      super(sessions, homeGroup, request, createMatcher(id, request));
       this.id = id;
       this.isLookup = request.hasResolve();
       this.abortNonce = request.getAbort().getNonce();
@@ -78,6 +76,10 @@ final class Verdicts {
     @Override
     protected void onResult(Result result, Certificate certificate) {
       Verdict verdict = result.getVerdict();
+      if (ZoneRouter.isMoveRelease(verdict.getRelease())) {
+        fail(ZoneRouter.createMoveFailure(getAwaitedGroup()));
+        return;
+      }
       if (verdict.getRelease().getReason() == ReleaseReason.OUT_OF_RETENTION) {
         fail(
             new FencelineException(
@@ -99,7 +101,8 @@ final class Verdicts {
         // A lookup is not enough: a compensation can be undecided on the date of its original.
         redirectCall(
             this,
-            createAbort(id.withDate(verdict.getRelease().getDecidedDate())),
+            id.withDate(verdict.getRelease().getDecidedDate()),
+            Verdicts.this::createAbort,
             UnaryOperator.identity());
         return;
       }
@@ -108,8 +111,7 @@ final class Verdicts {
 
     private void completeWithOutcome(Verdict verdict, Certificate certificate) {
       if (principal.role() == Principal.Role.COORDINATOR) {
-        Outcomes.requireTimestamp(
-            sessions, membership.getConfig().getGroup(id.home()), verdict, certificate);
+        Outcomes.requireTimestamp(sessions, getAwaitedGroup(), verdict, certificate);
       }
       boolean isReplay = isLookup || !isOwnAbort(verdict.getOutcome(), certificate);
       complete(Outcomes.createOutcome(retention, id, verdict, certificate, isReplay, List.of(), 0));
@@ -158,7 +160,7 @@ final class Verdicts {
 
   final RetentionPolicy retention;
 
-  private final Membership membership;
+  private final ZoneRouter router;
   private final Principal principal;
   private final Scheduler scheduler;
   private final Dispatcher dispatcher;
@@ -169,9 +171,10 @@ final class Verdicts {
       Environment environment,
       Dispatcher dispatcher,
       GroupSessions sessions,
+      ZoneRouter router,
       Function<DecisionId, CompletableFuture<OutcomeAnswer>> outcomeReader) {
     this.outcomeReader = outcomeReader;
-    this.membership = environment.membership();
+    this.router = router;
     this.retention = RetentionPolicy.fromConfig(environment.config());
     this.principal = environment.keyring().getPrincipal();
     this.scheduler = environment.scheduler();
@@ -185,17 +188,48 @@ final class Verdicts {
   }
 
   CompletableFuture<Outcome> lookUpOutcome(DecisionId id) {
-    return dispatcher.startCall(createLookup(id));
+    return runAtHome(id, shardMap -> dispatcher.startCall(createLookup(id, shardMap)));
   }
 
   CompletableFuture<Outcome> abortDecision(DecisionId id) {
-    return dispatcher.startCall(createAbort(id));
+    return runAtHome(id, shardMap -> dispatcher.startCall(createAbort(id, shardMap)));
+  }
+
+  /** Like any other timeout, that of a move leaves the outcome unknown. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private CompletableFuture<Outcome> runAtHome(
+      DecisionId id, Function<ShardMap, CompletableFuture<Outcome>> call) {
+    CompletableFuture<Outcome> result = new CompletableFuture<>();
+    router
+        .runRouted(call)
+        .whenComplete(
+            (outcome, failure) -> {
+              if (failure == null) {
+                result.complete(outcome);
+              } else if (failure instanceof FencelineException cause
+                  && cause.getCode() == FencelineException.Code.UNAVAILABLE) {
+                result.complete(new Outcome.Unknown(id, String.valueOf(cause.getMessage()), 0));
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+    return result;
+  }
+
+  /**
+   * Names {@code homeGroup} unless it is the original one, which keeps other attempts unchanged.
+   */
+  static void setHomeGroup(Attempt.Builder attempt, ShardMap shardMap, int homeGroup) {
+    if (!shardMap.moves().isEmpty()
+        && shardMap.getOriginalGroup(attempt.getDecision().getHome()) != homeGroup) {
+      attempt.setHomeGroup(homeGroup);
+    }
   }
 
   /** Completes a running {@code call} with the converted outcome of {@code decided}. */
   void redirectToOutcome(
       PendingCall<Outcome> call, DecisionId decided, UnaryOperator<Outcome.Certified> converter) {
-    redirectCall(call, createLookup(decided), converter);
+    redirectCall(call, decided, this::createLookup, converter);
   }
 
   /**
@@ -217,8 +251,8 @@ final class Verdicts {
     return isCurrent;
   }
 
-  private VerdictCall createAbort(DecisionId id) {
-    return new VerdictCall(id, createAbortRequest(id));
+  private VerdictCall createAbort(DecisionId id, ShardMap shardMap) {
+    return new VerdictCall(id, shardMap.getGroup(id.home()), createAbortRequest(id));
   }
 
   private Request.Builder createAbortRequest(DecisionId id) {
@@ -241,9 +275,11 @@ final class Verdicts {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void redirectCall(
-      PendingCall<Outcome> call, VerdictCall target, UnaryOperator<Outcome.Certified> converter) {
-    dispatcher
-        .startNestedCall(target)
+      PendingCall<Outcome> call,
+      DecisionId decided,
+      BiFunction<DecisionId, ShardMap, VerdictCall> createCall,
+      UnaryOperator<Outcome.Certified> converter) {
+    runAtHome(decided, shardMap -> dispatcher.startNestedCall(createCall.apply(decided, shardMap)))
         .whenComplete(
             (outcome, failure) -> {
               if (failure instanceof RuntimeException refusal) {
@@ -260,6 +296,7 @@ final class Verdicts {
   private static boolean isAnswer(DecisionId id, Verdict verdict) {
     return verdict.getDecision().equals(id.toKey())
         && (verdict.hasOutcome()
+            || ZoneRouter.isMoveRelease(verdict.getRelease())
             || verdict.getRelease().getReason() == ReleaseReason.OUT_OF_RETENTION
             || verdict.getRelease().getReason() == ReleaseReason.RIVAL_ATTEMPT
             || (id.isDateImplicit()
@@ -271,24 +308,25 @@ final class Verdicts {
    * Creates a call for an explicit id that is known to have an outcome. It resolves an attempt that
    * was never made, which any reader may do and which cannot change the decision.
    */
-  private VerdictCall createLookup(DecisionId id) {
+  private VerdictCall createLookup(DecisionId id, ShardMap shardMap) {
     DecisionKey decision = id.toKey();
-    int homeGroup = membership.getConfig().getGroup(decision.getHome());
+    int homeGroup = shardMap.getGroup(decision.getHome());
     PartReference.Builder part =
         PartReference.newBuilder()
             .setGroup(homeGroup)
             .setDigest(ByteString.copyFrom(new byte[Digests.SIZE]));
-    Attempt attempt =
+    Attempt.Builder attempt =
         Attempt.newBuilder()
             .setDecision(decision)
             .setCoordinator(principal.index())
             .setNonce(sessions.createMessageId())
             .addCandidates(Candidate.newBuilder().addParts(part))
-            .addFences(GroupFence.newBuilder().setGroup(homeGroup))
-            .build();
+            .addFences(GroupFence.newBuilder().setGroup(homeGroup));
+    setHomeGroup(attempt, shardMap, homeGroup);
     return new VerdictCall(
         id,
+        homeGroup,
         Request.newBuilder()
-            .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.toByteString())));
+            .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.build().toByteString())));
   }
 }

@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.group;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.Reason;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public final class RefusalTally {
   }
 
   public static FencelineException createFailure(int group, Refusal refusal) {
+    if (refusal.getCode() == ErrorCode.ZONE_MOVING || refusal.getCode() == ErrorCode.ZONE_MOVED) {
+      return ZoneRouter.createMoveFailure(group);
+    }
     FencelineException.Code code =
         switch (refusal.getCode()) {
           case INVALID_ARGUMENT -> FencelineException.Code.INVALID_ARGUMENT;

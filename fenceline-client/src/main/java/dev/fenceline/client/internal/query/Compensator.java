@@ -22,10 +22,8 @@ import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -281,13 +279,13 @@ public final class Compensator {
 
   private CompletableFuture<Outcome> startCommit(
       DecisionId id, List<Reversal> reversals, long retentionDate) {
-    SortedMap<Integer, List<Effect>> effects = new TreeMap<>();
-    Map<Integer, List<Long>> origins = new HashMap<>();
-    for (Reversal reversal : reversals) {
-      effects.put(reversal.group(), reversal.listEffects());
-      origins.put(reversal.group(), reversal.listLeaseOrigins());
-    }
-    return coordinator.commitCompensation(id, effects, origins, retentionDate);
+    List<Coordinator.LeaseOrigin> origins =
+        reversals.stream()
+            .flatMap(reversal -> reversal.steps().stream())
+            .filter(step -> Reversal.isLeaseEffect(step.effect()))
+            .map(step -> new Coordinator.LeaseOrigin(step.effect().resource(), step.leaseOrigin()))
+            .toList();
+    return coordinator.commitCompensation(id, listEffects(reversals), origins, retentionDate);
   }
 
   /**

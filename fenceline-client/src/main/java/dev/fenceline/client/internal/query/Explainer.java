@@ -13,6 +13,7 @@ import dev.fenceline.client.internal.decision.Outcomes;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.EffectFailure;
@@ -39,6 +40,7 @@ public final class Explainer {
 
   private final Dispatcher dispatcher;
   private final ClusterConfig config;
+  private final ShardMap shardMap;
   private final Coordinator coordinator;
   private final Queries queries;
   private final Operations operations;
@@ -51,12 +53,14 @@ public final class Explainer {
 
   public Explainer(
       ClusterConfig config,
+      ShardMap shardMap,
       Dispatcher dispatcher,
       Coordinator coordinator,
       Queries queries,
       Operations operations) {
     this.dispatcher = dispatcher;
     this.config = config;
+    this.shardMap = shardMap;
     this.coordinator = coordinator;
     this.queries = queries;
     this.operations = operations;
@@ -153,7 +157,7 @@ public final class Explainer {
     DecisionKey decision = outcome.decision().toKey();
     PartReader reader =
         new PartReader(
-            config.getGroup(decision.getHome()),
+            shardMap.getGroup(decision.getHome()),
             decision,
             Outcomes.parseOutcome(outcome),
             (group, query) ->
@@ -201,8 +205,7 @@ public final class Explainer {
 
   /** Returns the groups in which the decision is known or likely to have parts. */
   private Set<Integer> describeLocalState(DecisionId id, List<String> reasons) {
-    Set<Integer> groups =
-        new TreeSet<>(config.getShardMap().listGroups(Names.getTerminal(id.home())));
+    Set<Integer> groups = new TreeSet<>(shardMap.listGroups(Names.getTerminal(id.home())));
     for (Coordinator.Progress progress : coordinator.listProgress(id)) {
       isInProgress = true;
       groups.addAll(progress.groups());

@@ -18,23 +18,26 @@ import java.util.zip.CRC32C;
  */
 record PageToken(
     SnapshotCursor cursor,
+    int shardMapVersion,
     int segmentIndex,
     ScanPosition start,
     int segmentChecksum,
     int checksum) {
-  private static final int FIELD_COUNT = 5;
+  private static final int FIELD_COUNT = 6;
 
   /** {@code queryBytes} describes the selection and the parameters. */
   static PageToken createToken(
       SnapshotCursor cursor,
+      int shardMapVersion,
       int segmentIndex,
       ScanPosition start,
       int segmentChecksum,
       ByteString queryBytes) {
     ByteString fields =
-        ByteString.copyFromUtf8(cursor + " " + segmentIndex + " " + segmentChecksum);
+        ByteString.copyFromUtf8(
+            cursor + " " + shardMapVersion + " " + segmentIndex + " " + segmentChecksum);
     int checksum = computeChecksum(fields.concat(start.toByteString()).concat(queryBytes));
-    return new PageToken(cursor, segmentIndex, start, segmentChecksum, checksum);
+    return new PageToken(cursor, shardMapVersion, segmentIndex, start, segmentChecksum, checksum);
   }
 
   static int computeChecksum(ByteString bytes) {
@@ -44,7 +47,8 @@ record PageToken(
   }
 
   boolean isOfQuery(ByteString queryBytes) {
-    return equals(createToken(cursor, segmentIndex, start, segmentChecksum, queryBytes));
+    return equals(
+        createToken(cursor, shardMapVersion, segmentIndex, start, segmentChecksum, queryBytes));
   }
 
   static PageToken parseText(String text) {
@@ -56,6 +60,7 @@ record PageToken(
       Base64.Decoder decoder = Base64.getUrlDecoder();
       return new PageToken(
           SnapshotCursor.parseText(new String(decoder.decode(fields[0]), StandardCharsets.UTF_8)),
+          Integer.parseUnsignedInt(fields[5]) & Integer.MAX_VALUE,
           Integer.parseInt(fields[1]),
           ScanPosition.parseFrom(decoder.decode(fields[2])),
           Integer.parseUnsignedInt(fields[3]),
@@ -74,6 +79,7 @@ record PageToken(
         Integer.toString(segmentIndex),
         encoder.encodeToString(start.toByteArray()),
         Integer.toUnsignedString(segmentChecksum),
-        Integer.toUnsignedString(checksum));
+        Integer.toUnsignedString(checksum),
+        Integer.toString(shardMapVersion));
   }
 }

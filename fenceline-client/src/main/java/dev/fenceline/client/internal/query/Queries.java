@@ -14,6 +14,7 @@ import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.internal.decision.BranchEncoder;
 import dev.fenceline.client.internal.decision.Coordinator;
 import dev.fenceline.client.internal.decision.Outcomes;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
@@ -43,10 +44,13 @@ public final class Queries {
   private static final long MIN_UNBOUNDED_TIME = (1L << 53) - 1;
 
   private final Coordinator coordinator;
+  private final ZoneRouter router;
   private final BranchEncoder encoder;
   private final Operations operations;
 
-  public Queries(Coordinator coordinator, BranchEncoder encoder, Operations operations) {
+  public Queries(
+      Coordinator coordinator, ZoneRouter router, BranchEncoder encoder, Operations operations) {
+    this.router = router;
     this.coordinator = coordinator;
     this.encoder = encoder;
     this.operations = operations;
@@ -61,7 +65,8 @@ public final class Queries {
             .setFrom(window.start())
             .setTo(window.end())
             .setLeaseLimit(leaseLimit);
-    return runResourceQuery(resource, Query.newBuilder().setResource(query))
+    Names.checkResource(resource);
+    return runAtOwner(resource, Query.newBuilder().setResource(query).build())
         .thenApply(
             result -> {
               ResourceAnswer answer = result.answer().getResource();
@@ -123,7 +128,10 @@ public final class Queries {
             .setResource(resource)
             .setFromVersion(Math.max(1, fromVersion))
             .setLimit(limit);
-    return runResourceQuery(resource, Query.newBuilder().setHistory(query))
+    Names.checkResource(resource);
+    encoder.routeRead(resource);
+    return router
+        .runRouted(shardMap -> new HistoryReader(operations, shardMap, query.build()).readPage())
         .thenApply(
             result -> {
               HistoryAnswer answer = result.answer().getHistory();
@@ -154,9 +162,8 @@ public final class Queries {
   public CompletableFuture<OutcomeAnswer> readOutcomeAnswer(DecisionId id) {
     DecisionKey key = id.toKey();
     encoder.checkDecision(key);
-    return operations
-        .runQuery(
-            encoder.routeRead(id.home()),
+    return runAtOwner(
+            id.home(),
             Query.newBuilder().setOutcome(key).setIsDateImplicit(id.isDateImplicit()).build())
         .thenApply(
             result -> {
@@ -251,10 +258,10 @@ public final class Queries {
     }
   }
 
-  private CompletableFuture<ClusterOperations.QueryResult> runResourceQuery(
-      String resource, Query.Builder query) {
-    Names.checkResource(resource);
-    return operations.runQuery(encoder.routeRead(resource), query.build());
+  private CompletableFuture<ClusterOperations.QueryResult> runAtOwner(
+      String zoneOrResource, Query query) {
+    return router.runRouted(
+        shardMap -> operations.runQuery(encoder.routeRead(zoneOrResource, shardMap), query));
   }
 
   private static Outcome.Certified requireCertified(Outcome outcome) {

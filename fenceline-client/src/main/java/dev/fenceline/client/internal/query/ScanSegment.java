@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.wire.ScanSelection;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,10 +22,15 @@ import java.util.TreeSet;
 record ScanSegment(int group, ScanSelection selection) {
   /** Returns the segments of {@code selection}, which are the same in every client of a member. */
   static List<ScanSegment> splitSelection(
-      ResourceSelection selection, ClusterConfig config, Principal reader, BranchEncoder encoder) {
+      ResourceSelection selection,
+      ClusterConfig config,
+      ShardMap shardMap,
+      Principal reader,
+      BranchEncoder encoder) {
     return selection instanceof ResourceSelection.Resources named
-        ? splitResources(named.resources(), encoder)
-        : splitPrefix(((ResourceSelection.Prefix) selection).prefix(), config, reader, encoder);
+        ? splitResources(named.resources(), shardMap, encoder)
+        : splitPrefix(
+            ((ResourceSelection.Prefix) selection).prefix(), config, shardMap, reader, encoder);
   }
 
   /** Returns whether a new terminal or grant can add segments to {@code selection}. */
@@ -32,11 +38,13 @@ record ScanSegment(int group, ScanSelection selection) {
     return selection instanceof ResourceSelection.Prefix prefix && !prefix.prefix().contains("/");
   }
 
-  private static List<ScanSegment> splitResources(List<String> resources, BranchEncoder encoder) {
+  private static List<ScanSegment> splitResources(
+      List<String> resources, ShardMap shardMap, BranchEncoder encoder) {
     Map<Integer, Set<byte[]>> namesByGroup = new TreeMap<>();
     for (String resource : resources) {
       namesByGroup
-          .computeIfAbsent(encoder.routeRead(resource), group -> new TreeSet<>(Names.SCAN_ORDER))
+          .computeIfAbsent(
+              encoder.routeRead(resource, shardMap), group -> new TreeSet<>(Names.SCAN_ORDER))
           .add(resource.getBytes(StandardCharsets.UTF_8));
     }
     List<ScanSegment> segments = new ArrayList<>();
@@ -54,11 +62,15 @@ record ScanSegment(int group, ScanSelection selection) {
   }
 
   private static List<ScanSegment> splitPrefix(
-      String prefix, ClusterConfig config, Principal reader, BranchEncoder encoder) {
+      String prefix,
+      ClusterConfig config,
+      ShardMap shardMap,
+      Principal reader,
+      BranchEncoder encoder) {
     if (prefix.contains("/")) {
-      int zoneGroup = encoder.routeRead(prefix);
+      int zoneGroup = encoder.routeRead(prefix, shardMap);
       return prefix.indexOf('/') == prefix.lastIndexOf('/')
-          ? splitTerminal(prefix, config)
+          ? splitTerminal(prefix, shardMap)
           : List.of(createSegment(zoneGroup, prefix));
     }
     List<String> terminals =
@@ -69,7 +81,7 @@ record ScanSegment(int group, ScanSelection selection) {
     List<ScanSegment> segments = new ArrayList<>();
     for (String terminal : new TreeSet<>(terminals)) {
       if (reader.role() != Principal.Role.COORDINATOR || config.isGranted(reader, terminal)) {
-        segments.addAll(splitTerminal(terminal + "/", config));
+        segments.addAll(splitTerminal(terminal + "/", shardMap));
       }
     }
     if (segments.isEmpty()) {
@@ -80,8 +92,8 @@ record ScanSegment(int group, ScanSelection selection) {
     return segments;
   }
 
-  private static List<ScanSegment> splitTerminal(String prefix, ClusterConfig config) {
-    return config.getShardMap().listGroups(Names.getTerminal(prefix)).stream()
+  private static List<ScanSegment> splitTerminal(String prefix, ShardMap shardMap) {
+    return shardMap.listGroups(Names.getTerminal(prefix)).stream()
         .map(group -> createSegment(group, prefix))
         .toList();
   }

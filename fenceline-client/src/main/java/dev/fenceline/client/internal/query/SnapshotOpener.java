@@ -8,9 +8,11 @@ import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.decision.BranchEncoder;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ScanAnswer;
@@ -34,13 +36,16 @@ public final class SnapshotOpener {
   private final Environment environment;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
+  private final ZoneRouter router;
   private final BranchEncoder encoder;
 
   public SnapshotOpener(
       Environment environment,
       Dispatcher dispatcher,
       GroupSessions sessions,
+      ZoneRouter router,
       BranchEncoder encoder) {
+    this.router = router;
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.sessions = sessions;
@@ -48,7 +53,13 @@ public final class SnapshotOpener {
   }
 
   public CompletableFuture<ReadSnapshot> openSnapshot(ResourceSelection selection) {
-    List<ScanSegment> segments = splitSelection(selection);
+    return router.runRouted(shardMap -> openSnapshot(selection, shardMap));
+  }
+
+  private CompletableFuture<ReadSnapshot> openSnapshot(
+      ResourceSelection selection, ShardMap shardMap) {
+    int version = shardMap.getVersion();
+    List<ScanSegment> segments = splitSelection(selection, shardMap);
     Map<Integer, List<ScanSegment>> segmentsByGroup =
         segments.stream()
             .collect(Collectors.groupingBy(ScanSegment::group, TreeMap::new, Collectors.toList()));
@@ -59,49 +70,64 @@ public final class SnapshotOpener {
         (group, groupSegments) ->
             times.put(
                 group,
-                passBarriers(selection, groupSegments)
+                passBarriers(selection, groupSegments, version)
                     .thenCompose(unused -> readTime(group, TimestampProof.getDefaultInstance()))));
     CompletableFuture<ReadSnapshot> opened =
         awaitAll(times.values())
             .thenCompose(unused -> raiseClocks(times))
             .thenApply(
-                cursor -> new SnapshotReader(dispatcher, sessions, selection, segments, cursor));
-    if (!ScanSegment.dependsOnMembership(selection)) {
-      return opened;
-    }
+                cursor ->
+                    new SnapshotReader(dispatcher, sessions, selection, segments, version, cursor));
     return opened
-        .thenCompose(unused -> learnMembership(selection, segmentsByGroup.values()))
+        .thenCompose(unused -> passFinalBarriers(selection, segmentsByGroup.values(), version))
         .thenCompose(
             unused ->
-                splitSelection(selection).equals(segments) ? opened : openSnapshot(selection));
+                splitSelection(selection, router.getShardMap()).equals(segments)
+                    ? opened
+                    : openSnapshot(selection));
   }
 
   /**
    * Completes once the client has the membership changes that the groups knew at their certified
    * clocks. One faulty replica can relay a certificate, but a barrier's quorum includes an honest
-   * signer, which sends its changes before its answer.
+   * signer, which sends its changes before its answer. During a move, the barriers also show that
+   * no seal precedes the snapshot's timestamp.
    */
-  private CompletableFuture<Void> learnMembership(
-      ResourceSelection selection, Collection<List<ScanSegment>> groupSegments) {
+  private CompletableFuture<Void> passFinalBarriers(
+      ResourceSelection selection, Collection<List<ScanSegment>> groupSegments, int version) {
+    int passedCount = ScanSegment.dependsOnMembership(selection) ? 1 : 0;
+    int count = router.getShardMap().findOpenMove() == null ? passedCount : Integer.MAX_VALUE;
     return awaitAll(
-        groupSegments.stream().map(segments -> passBarrier(selection, segments.get(0))).toList());
+        groupSegments.stream()
+            .map(
+                segments ->
+                    passBarriers(selection, segments.stream().limit(count).toList(), version))
+            .toList());
   }
 
   public ReadSnapshot resumeSnapshot(ResourceSelection selection, String pageToken) {
+    PageToken token = PageToken.parseText(pageToken);
+    List<ShardMap> versions = router.getShardMap().listVersions();
+    if (token.shardMapVersion() >= versions.size()) {
+      throw new FencelineException(
+          FencelineException.Code.UNAVAILABLE,
+          "the page token follows a zone move that this client has not learned yet");
+    }
     return new SnapshotReader(
         dispatcher,
         sessions,
         selection,
-        splitSelection(selection),
-        PageToken.parseText(pageToken).cursor());
+        splitSelection(selection, versions.get(token.shardMapVersion())),
+        token.shardMapVersion(),
+        token.cursor());
   }
 
-  private List<ScanSegment> splitSelection(ResourceSelection selection) {
+  private List<ScanSegment> splitSelection(ResourceSelection selection, ShardMap shardMap) {
     dispatcher.checkOpen();
     ClusterConfig config = environment.config();
     List<ScanSegment> segments =
         ScanSegment.splitSelection(
-            selection, config, environment.keyring().getPrincipal(), encoder);
+            selection, config, shardMap, environment.keyring().getPrincipal(), encoder);
     if (!config.getProtocolVersion().answersScans()) {
       throw FencelineException.createUpgradePending("a snapshot", ProtocolVersion.V4);
     }
@@ -109,23 +135,27 @@ public final class SnapshotOpener {
   }
 
   private CompletableFuture<Void> passBarriers(
-      ResourceSelection selection, List<ScanSegment> segments) {
+      ResourceSelection selection, List<ScanSegment> segments, int version) {
     int count = Math.min(segments.size(), BARRIER_WINDOW);
     CompletableFuture<Void> passed =
         awaitAll(
             segments.stream()
                 .limit(count)
-                .map(segment -> passBarrier(selection, segment))
+                .map(segment -> passBarrier(selection, segment, version))
                 .toList());
     return count == segments.size()
         ? passed
         : passed.thenCompose(
-            unused -> passBarriers(selection, segments.subList(count, segments.size())));
+            unused -> passBarriers(selection, segments.subList(count, segments.size()), version));
   }
 
   private CompletableFuture<ScanAnswer> passBarrier(
-      ResourceSelection selection, ScanSegment segment) {
-    ScanQuery query = ScanQuery.newBuilder().setSelection(segment.selection()).build();
+      ResourceSelection selection, ScanSegment segment, int version) {
+    ScanQuery query =
+        ScanQuery.newBuilder()
+            .setShardMapVersion(version)
+            .setSelection(segment.selection())
+            .build();
     // The caller has not named such a terminal, so it cannot know that its addition is under way.
     BooleanSupplier expectsGrant =
         () -> ScanSegment.dependsOnMembership(selection) && isGranted(segment);

@@ -12,6 +12,7 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.group.GroupSessions;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.AmbiguousNames;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
@@ -95,9 +96,11 @@ final class SnapshotReader implements ReadSnapshot {
               .setTo(window.end())
               .setResourceLimit(Math.min(resourceLimit, Limits.MAX_SCAN_RESOURCES))
               .setStart(start)
+              .setShardMapVersion(shardMapVersion)
               .build();
       return dispatcher
           .startCall(new ScanCall(sessions, segment.group(), query))
+          .exceptionallyCompose(SnapshotReader::convertMoveFailure)
           .thenCompose(this::addPage);
     }
 
@@ -158,7 +161,8 @@ final class SnapshotReader implements ReadSnapshot {
     }
 
     private PageToken createToken() {
-      return PageToken.createToken(cursor, segmentIndex, start, segmentChecksum, queryBytes);
+      return PageToken.createToken(
+          cursor, shardMapVersion, segmentIndex, start, segmentChecksum, queryBytes);
     }
   }
 
@@ -168,6 +172,7 @@ final class SnapshotReader implements ReadSnapshot {
   private final List<ScanSegment> segments;
   private final ByteString segmentBytes;
   private final int segmentChecksum;
+  private final int shardMapVersion;
   private final SnapshotCursor cursor;
 
   SnapshotReader(
@@ -175,7 +180,9 @@ final class SnapshotReader implements ReadSnapshot {
       GroupSessions sessions,
       ResourceSelection selection,
       List<ScanSegment> segments,
+      int shardMapVersion,
       SnapshotCursor cursor) {
+    this.shardMapVersion = shardMapVersion;
     this.dispatcher = dispatcher;
     this.sessions = sessions;
     this.selection = selection;
@@ -234,5 +241,14 @@ final class SnapshotReader implements ReadSnapshot {
       String parameters, TimeWindow window, PageRequest page, Filter<T> filter) {
     InputRules.throwIfPresent(InputRules.describeTime("from", window.start()));
     return new PageCollector<>(parameters, window, page, filter).readPages();
+  }
+
+  private static CompletableFuture<ScanAnswer> convertMoveFailure(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        ZoneRouter.isMoveFailure(failure)
+            ? new FencelineException(
+                FencelineException.Code.SNAPSHOT_EXPIRED,
+                "a zone of the snapshot has moved to another group; open a new snapshot")
+            : failure);
   }
 }

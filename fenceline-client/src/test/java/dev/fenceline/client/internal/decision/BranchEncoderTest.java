@@ -24,7 +24,7 @@ final class BranchEncoderTest {
   private static final int GROUP_COUNT = 40;
 
   private final BranchEncoder encoder =
-      new BranchEncoder(new Membership(createConfig()), COORDINATOR);
+      new BranchEncoder(new Membership(createConfig()), createConfig()::getShardMap, COORDINATOR);
 
   @Test
   void splitsInterleavedEffectsIntoPartsInGroupOrder() {

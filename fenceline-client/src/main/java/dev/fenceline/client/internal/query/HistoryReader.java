@@ -1,0 +1,95 @@
+package dev.fenceline.client.internal.query;
+
+import dev.fenceline.client.ClusterOperations.QueryResult;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryQuery;
+import dev.fenceline.protocol.wire.Query;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads one page of a resource's history, from the group that has given its first version. */
+final class HistoryReader {
+  private final Operations operations;
+  private final HistoryQuery query;
+  private final List<Integer> owners;
+
+  HistoryReader(Operations operations, ShardMap shardMap, HistoryQuery query) {
+    this.operations = operations;
+    this.query = query;
+    this.owners = shardMap.listOwners(query.getResource());
+  }
+
+  CompletableFuture<QueryResult> readPage() {
+    return runQuery(getOwner(), query)
+        .thenCompose(
+            result -> {
+              HistoryAnswer answer = result.answer().getHistory();
+              if (answer.getForeignVersion() == 0) {
+                return CompletableFuture.completedFuture(result);
+              }
+              return startsAtQuery(answer)
+                  ? CompletableFuture.completedFuture(setHasMore(result, true))
+                  : readFormerOwners(
+                          owners.stream()
+                              .distinct()
+                              .filter(group -> group != getOwner())
+                              .iterator())
+                      .thenCompose(page -> findLaterVersions(page, answer.getForeignVersion()));
+            });
+  }
+
+  private CompletableFuture<QueryResult> readFormerOwners(Iterator<Integer> groups) {
+    if (!groups.hasNext()) {
+      throw new FencelineException(
+          FencelineException.Code.UNAVAILABLE,
+          "no group that has held %s has version=%d"
+              .formatted(Names.quote(query.getResource()), query.getFromVersion()));
+    }
+    return runQuery(groups.next(), query.toBuilder().setAllowsFormerOwner(true).build())
+        .thenCompose(
+            result ->
+                startsAtQuery(result.answer().getHistory())
+                    ? CompletableFuture.completedFuture(result)
+                    : readFormerOwners(groups));
+  }
+
+  /** A former owner does not know of the versions after its own. */
+  private CompletableFuture<QueryResult> findLaterVersions(QueryResult page, long foreignVersion) {
+    HistoryAnswer answer = page.answer().getHistory();
+    if (answer.getRecordsCount() == 0) {
+      return CompletableFuture.completedFuture(page);
+    }
+    long lastVersion = answer.getRecords(answer.getRecordsCount() - 1).getVersion();
+    if (lastVersion < foreignVersion) {
+      return CompletableFuture.completedFuture(setHasMore(page, true));
+    }
+    return runQuery(
+            getOwner(), query.toBuilder().setFromVersion(lastVersion + 1).setLimit(1).build())
+        .thenApply(result -> result.answer().getHistory())
+        .thenApply(next -> setHasMore(page, startsAtQuery(next) || next.getForeignVersion() > 0));
+  }
+
+  /** Returns whether the group has the first requested version, or has pruned it. */
+  private static boolean startsAtQuery(HistoryAnswer answer) {
+    return answer.getRecordsCount() > 0 || answer.getPrunedVersion() > 0;
+  }
+
+  private static QueryResult setHasMore(QueryResult result, boolean hasMore) {
+    Answer.Builder answer = result.answer().toBuilder();
+    answer.getHistoryBuilder().setHasMore(hasMore);
+    return new QueryResult(answer.build(), result.certificate());
+  }
+
+  private int getOwner() {
+    return owners.get(owners.size() - 1);
+  }
+
+  private CompletableFuture<QueryResult> runQuery(int group, HistoryQuery history) {
+    return operations.runQuery(group, Query.newBuilder().setHistory(history).build());
+  }
+}
