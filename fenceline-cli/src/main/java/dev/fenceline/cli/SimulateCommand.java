@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,6 +61,11 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Print every fault, frame, block and log line of one seed.")
   boolean isTracing;
 
+  @Option(
+      names = "--zone-moves",
+      description = "Run other seeds, which move zones and interrupt each step.")
+  boolean movesZones;
+
   @Option(names = "--counts", description = "Print how often each fault and outcome occurred.")
   boolean printsCounts;
 
@@ -71,6 +77,9 @@ final class SimulateCommand implements Callable<Integer> {
     if (seedCount < 1 || threadCount < 1 || maxFailureCount < 1) {
       throw new ParameterException(
           spec.commandLine(), "--seed-count, --threads and --max-failures must be positive");
+    }
+    if (movesZones && profile != null) {
+      throw new ParameterException(spec.commandLine(), "--zone-moves takes no --profile");
     }
     if (isTracing && seedCount > 1) {
       throw new ParameterException(spec.commandLine(), "--trace needs --seed-count=1");
@@ -88,11 +97,16 @@ final class SimulateCommand implements Callable<Integer> {
         .limit(seedCount);
   }
 
+  private Simulation.Report runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return movesZones
+        ? Simulation.runZoneMoveSeed(seed, traceOutput)
+        : Simulation.runSeed(seed, traceOutput);
+  }
+
   private int runOneSeed() {
     PrintWriter output = spec.commandLine().getOut();
     Simulation.Report report =
-        Simulation.runSeed(
-            selectSeeds().findFirst().orElseThrow(), isTracing ? output::println : null);
+        runSeed(selectSeeds().findFirst().orElseThrow(), isTracing ? output::println : null);
     printCounts(report.counts());
     ViolationException violation = report.violation();
     if (violation != null && violation.getCause() != null) {
@@ -105,7 +119,8 @@ final class SimulateCommand implements Callable<Integer> {
   private int runManySeeds() throws InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
     SeedRunner.Summary summary =
-        new SeedRunner(selectSeeds(), maxFailureCount, this::printProgress).runSeeds(threadCount);
+        new SeedRunner(selectSeeds(), maxFailureCount, this::printProgress)
+            .runSeeds(threadCount, seed -> runSeed(seed, null));
     printCounts(summary.counts());
     spec.commandLine()
         .getOut()

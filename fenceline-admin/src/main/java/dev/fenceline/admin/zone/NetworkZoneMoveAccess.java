@@ -6,6 +6,7 @@ import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -14,6 +15,7 @@ import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.transport.NettyNode;
@@ -25,6 +27,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -34,6 +37,7 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
   private final Duration timeout;
   private final NettyNode node;
   private final FencelineClient client;
+  private final LedgerClient ledger;
 
   /** Learns the cluster's membership changes. {@code timeout} applies to each request. */
   public NetworkZoneMoveAccess(ClusterDirectory directory, Duration timeout) throws IOException {
@@ -48,6 +52,7 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
     client =
         NettyClients.startClient(
             node, directory.getRoot(), ClientOptions.DEFAULTS.withTimeout(timeout));
+    ledger = new LedgerClient(this.directory, Principal.OPERATOR, timeout);
   }
 
   /**
@@ -73,8 +78,27 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
 
   @Override
   public Certificate submitStep(int group, ZoneMoveRequest step) throws IOException {
+    return awaitResult(client.getOperations().submitZoneMoveStep(group, step));
+  }
+
+  @Override
+  public Certificate submitRestoreStep(int group, RestoreRequest step) throws IOException {
+    return awaitResult(client.getOperations().submitRestoreStep(group, step));
+  }
+
+  @Override
+  public long createNonce() {
+    return ThreadLocalRandom.current().nextLong();
+  }
+
+  @Override
+  public void synchronizeOutages(ZoneMove move) throws IOException {
+    // PENDING ledger.synchronizeOutages
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
     try {
-      return client.getOperations().submitZoneMoveStep(group, step).join();
+      return future.join();
     } catch (CompletionException exception) {
       Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
       throw new IOException(cause.getMessage(), cause);
@@ -112,6 +136,7 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
 
   @Override
   public void close() {
+    ledger.close();
     client.close();
   }
 

@@ -63,14 +63,18 @@ final class ZoneCopy {
     long targetSequence = target.getSequence();
     while (isOpen()) {
       String obstacle = findObstacle(sourceSequence, targetSequence);
-      if (obstacle == null && trySeal()) {
-        break;
-      }
       if (obstacle == null && access.getNanos() - nextFreezeNanos >= 0) {
-        sealDuringFreeze();
+        access.synchronizeOutages(move);
+        if (!trySeal()) {
+          sealDuringFreeze();
+        }
         sourceSequence = source.getLastChangeSequence();
         continue;
       }
+      if (obstacle == null && trySeal()) {
+        break;
+      }
+
       String activity = obstacle == null ? "waiting to freeze again; " + freezeFailure : obstacle;
       if (access.getNanos() - startNanos > options.timeout().toNanos()) {
         throw new IOException(

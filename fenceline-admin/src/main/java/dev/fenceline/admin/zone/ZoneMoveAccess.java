@@ -2,8 +2,10 @@ package dev.fenceline.admin.zone;
 
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +17,14 @@ public interface ZoneMoveAccess {
 
   /** Orders {@code step}, and waits for its certificate. A failure's cause is the client's. */
   Certificate submitStep(int group, ZoneMoveRequest step) throws IOException;
+
+  /** Like {@link #submitStep}, for an inspection. */
+  Certificate submitRestoreStep(int group, RestoreRequest step) throws IOException;
+
+  long createNonce();
+
+  /** Gives the target's ledger shard the zone's outages, if the groups have shards. */
+  void synchronizeOutages(ZoneMove move) throws IOException;
 
   /** Appends {@code change} to the membership log, unless {@code isDue} rejects the latest log. */
   void publishChange(MembershipChange.Builder change, Predicate<MembershipLog> isDue)

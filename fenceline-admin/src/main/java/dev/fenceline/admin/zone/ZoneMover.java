@@ -1,9 +1,12 @@
 package dev.fenceline.admin.zone;
 
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.protocol.wire.ZoneMoveStart;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
@@ -52,8 +55,17 @@ public final class ZoneMover {
   /** Signs the start of a move that {@link ZoneMovePreflight} has accepted. */
   public ZoneMove startMove(ZoneMoveStart start) throws IOException {
     int generation = access.getConfig().getGeneration();
+    RestoreInspection.Builder inspection =
+        RestoreInspection.newBuilder()
+            .setAfterTimestamp(Long.MAX_VALUE)
+            .setNonce(access.createNonce());
+    Certificate head =
+        access.submitRestoreStep(
+            start.getTarget(), RestoreRequest.newBuilder().setInspect(inspection).build());
+    Position position = Position.parseReceipt(head.getProof().getReceipts(0).toByteArray());
     access.publishChange(
-        MembershipChange.newBuilder().setZoneMoveStart(start),
+        MembershipChange.newBuilder()
+            .setZoneMoveStart(start.toBuilder().setTargetPosition(position.toString())),
         log -> log.getGeneration() == generation);
     ZoneMove move = access.getConfig().log().findOpenZoneMove();
     if (move == null

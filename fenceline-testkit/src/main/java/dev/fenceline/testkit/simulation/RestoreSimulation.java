@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation;
 
+import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed in which groups repeatedly restart from backups, under a workload, faults and liars. */
@@ -39,25 +42,48 @@ final class RestoreSimulation {
   private final List<SimulatedBackups> backups = new ArrayList<>();
   private final Map<String, Long> counts = new TreeMap<>();
 
-  RestoreSimulation(long seed, @Nullable Consumer<String> traceOutput) {
+  private final @Nullable ZoneMoveOperator zones;
+
+  /** The group that the last interruption of a zone move has chosen. */
+  private OptionalInt nextVictim = OptionalInt.empty();
+
+  RestoreSimulation(
+      long seed,
+      ZoneMoveOperator.@Nullable Plan zoneMovePlan,
+      @Nullable Consumer<String> traceOutput) {
     SplittableRandom random = new SplittableRandom(seed);
     sampler = new RandomSampler(random.split());
     ClusterPlan plan =
-        PlanGenerator.drawPlan(sampler, SwarmProfile.RESTORE)
-            .withInitialVersion(
-                sampler.drawPercent(25) ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
+        zoneMovePlan != null
+            ? ZoneMoveOperator.drawPlan(sampler, SwarmProfile.RESTORE)
+            : PlanGenerator.drawPlan(sampler, SwarmProfile.RESTORE)
+                .withInitialVersion(
+                    sampler.drawPercent(25) ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
     cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
     cluster.getTrace().recordEvent(() -> SwarmProfile.RESTORE + " " + plan);
-    oracle = new RestoreOracle(cluster.getConfig(), cluster.getMonitor().getViolations());
+    oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
     cluster.getMonitor().setRestoreOracle(oracle);
     workload =
-        new RestoreWorkload(cluster, new RandomSampler(random.split()), oracle, this::countEvent);
+        new RestoreWorkload(
+            cluster,
+            new RandomSampler(random.split()),
+            oracle,
+            /* movesZones= */ zoneMovePlan != null,
+            this::countEvent);
     membership = new MembershipOperator(cluster);
     operator = new RecoveryOperator(cluster, oracle, workload, membership, this::countEvent);
     groups = IntStream.range(0, plan.groupCount()).boxed().toList();
     for (int group : groups) {
       backups.add(new SimulatedBackups(cluster, sampler, oracle, group));
     }
+    zones =
+        zoneMovePlan == null
+            ? null
+            : new ZoneMoveOperator(
+                cluster,
+                membership,
+                zoneMovePlan,
+                name -> counts.merge("zone_move." + name, 1L, Long::sum));
   }
 
   SimulatedCluster getCluster() {
@@ -80,23 +106,49 @@ final class RestoreSimulation {
   private void runRounds(Path directory) {
     declareLedgerShard(cluster, membership);
     backups.forEach(SimulatedBackups::createBackup);
+    boolean hasRestored = false;
     for (int remaining = sampler.selectOne(1, 2, 2, 3); remaining > 0; remaining--) {
       if (sampler.drawPercent(15)) {
         replaceKey();
       }
       runWorkload();
-      if (sampler.drawPercent(10)) {
+      if (zones != null && remaining == 1 && !hasRestored && sampler.drawPercent(40)) {
+        // A target then needs its source's pages, so only one group may be restored.
+        operator.loseExternalService();
+        countEvent("lost_external_services");
+      } else if (zones == null && sampler.drawPercent(10)) {
         operator.loseExternalService();
         countEvent("lost_external_services");
       }
       recoverGroups(directory);
+      hasRestored = true;
       if (sampler.drawPercent(50)) {
         checkSettledState();
       }
     }
     runWorkload();
+    if (zones != null && operator.hasExternalService()) {
+      zones.finishOpenMove();
+    }
     repairParts(directory);
     checkSettledState();
+    if (zones != null && operator.hasExternalService()) {
+      checkResources();
+    }
+  }
+
+  /** The pages of a move are no effects, so only reads show a state that they have got wrong. */
+  private void checkResources() {
+    for (String resource : oracle.listResources()) {
+      CompletableFuture<ResourceState> read;
+      long deadlineNanos = cluster.getQueue().getNowNanos() + Simulation.PROGRESS_TIMEOUT.toNanos();
+      do {
+        read = cluster.getCoordinator(0).getClient().readResource(resource);
+        cluster.runUntil(Simulation.PROGRESS_TIMEOUT, "a read ends", read::isDone);
+        cluster.runFor(Duration.ofMillis(1));
+      } while (read.isCompletedExceptionally() && cluster.getQueue().getNowNanos() < deadlineNanos);
+      oracle.checkResource(read.join());
+    }
   }
 
   /** A consumer with a port is a shard, whose record an acceptance reads. */
@@ -129,15 +181,17 @@ final class RestoreSimulation {
 
   /** It ends with calls in progress, and often with a consumer that lags. */
   private void runWorkload() {
-    long durationNanos = sampler.drawNanos(300, 1_500);
-    workload.scheduleOperations(sampler.selectOne(10, 20, 40), durationNanos);
+    long durationNanos =
+        zones == null ? sampler.drawNanos(300, 1_500) : sampler.drawNanos(2_000, 4_000);
+    workload.scheduleOperations(
+        sampler.selectOne(10, 20, 40) * (zones == null ? 1 : 2), durationNanos);
     Runnable repairFaults = scheduleFaults(durationNanos);
     for (SimulatedBackups group : backups) {
       for (int index = 0; index < 2; index++) {
         cluster.getQueue().schedule(sampler.drawUniformNanos(durationNanos), group::createBackup);
       }
     }
-    if (sampler.drawPercent(70)) {
+    if (sampler.drawPercent(zones == null ? 70 : 20)) {
       cluster
           .getQueue()
           .schedule(
@@ -146,7 +200,11 @@ final class RestoreSimulation {
     }
     SimulatedNetwork.FrameFilter filter = drawGroupIsolation(durationNanos);
     cluster.getNetwork().addFilter(filter);
-    cluster.runFor(Duration.ofNanos(durationNanos));
+    if (zones == null) {
+      cluster.runFor(Duration.ofNanos(durationNanos));
+    } else {
+      nextVictim = zones.moveZones(durationNanos);
+    }
     cluster.getNetwork().removeFilter(filter);
     repairFaults.run();
   }
@@ -205,8 +263,21 @@ final class RestoreSimulation {
     }
   }
 
-  private List<Integer> restartGroups() {
+  private List<Integer> drawVictims() {
     List<Integer> victims = sampler.selectItems(groups, sampler.selectOne(1, 1, 1, 2, 2, 3));
+    if (zones == null) {
+      return victims;
+    }
+    int first = nextVictim.orElse(victims.getFirst());
+    // Without the external service, each further restart is of the same group.
+    nextVictim = operator.hasExternalService() ? OptionalInt.empty() : OptionalInt.of(first);
+    return operator.hasExternalService()
+        ? Stream.concat(Stream.of(first), victims.stream().skip(1)).distinct().toList()
+        : List.of(first);
+  }
+
+  private List<Integer> restartGroups() {
+    List<Integer> victims = drawVictims();
     for (int group : victims) {
       countEvent(
           backups.get(group).restartGroup() ? "restarts_from_survivors" : "restarts_with_loss");
@@ -236,7 +307,7 @@ final class RestoreSimulation {
 
   private void checkSettledState() {
     // Every scheduled operation starts within this time.
-    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofSeconds(zones == null ? 2 : 4));
     cluster.runUntil(Simulation.PROGRESS_TIMEOUT, "every call ends", workload::isIdle);
     cluster.runUntilClear(Simulation.PROGRESS_TIMEOUT, this::findUnsettledNode);
     // A replica's status omits the reservations that a block without a commit proof has ended.

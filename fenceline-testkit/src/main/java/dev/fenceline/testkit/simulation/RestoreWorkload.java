@@ -20,9 +20,15 @@ import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +78,7 @@ final class RestoreWorkload {
   private final RandomSampler sampler;
   private final RestoreOracle oracle;
   private final Consumer<String> countEvent;
+  private final boolean movesZones;
   private final int resourcesPerKind;
   private final int compensationPercent;
   private final List<Submission> submissions = new ArrayList<>();
@@ -84,7 +91,9 @@ final class RestoreWorkload {
       SimulatedCluster cluster,
       RandomSampler sampler,
       RestoreOracle oracle,
+      boolean movesZones,
       Consumer<String> countEvent) {
+    this.movesZones = movesZones;
     this.cluster = cluster;
     this.sampler = sampler;
     this.oracle = oracle;
@@ -173,7 +182,6 @@ final class RestoreWorkload {
     List<Branch> branches = new ArrayList<>();
     for (int remaining = sampler.selectOne(1, 1, 2, 3); remaining > 0; remaining--) {
       List<Effect> effects = new ArrayList<>();
-      Candidate.Builder candidate = Candidate.newBuilder();
       int groupMask = 1 + sampler.drawIndex((1 << cluster.getPlan().groupCount()) - 1);
       for (int group = 0; group < cluster.getPlan().groupCount(); group++) {
         if ((groupMask & (1 << group)) != 0) {
@@ -181,17 +189,56 @@ final class RestoreWorkload {
           List<Effect> part =
               Stream.generate(() -> drawEffect(zone)).limit(sampler.selectOne(1, 1, 2, 3)).toList();
           effects.addAll(part);
-          candidate.addParts(
-              Restores.describePart(group, ByteString.copyFrom(PartCodec.encodePart(part))));
         }
       }
-      ByteString branchId = Digests.computeBranchId(id.toKey(), candidate.build());
-      savedBranches.add(new SavedBranch(id.toKey(), branchId, effects));
-      oracle.observeBranch(branchId, effects);
+      saveBranch(id.toKey(), effects);
       branches.add(new Branch(effects));
     }
     cluster.getTrace().recordEvent(() -> "COMMIT " + id + " " + branches);
     return branches;
+  }
+
+  /** A branch has another id under each routing of its zones. */
+  private void saveBranch(DecisionKey decision, List<Effect> effects) {
+    List<Integer> groups = IntStream.range(0, cluster.getPlan().groupCount()).boxed().toList();
+    List<List<Integer>> routings = List.of(List.of());
+    for (int zone : groups) {
+      routings =
+          routings.stream()
+              .flatMap(
+                  routing ->
+                      (movesZones ? groups : List.of(zone))
+                          .stream()
+                              .map(
+                                  group ->
+                                      Stream.concat(routing.stream(), Stream.of(group)).toList()))
+              .toList();
+    }
+    Set<ByteString> branchIds = new HashSet<>();
+    for (List<Integer> routing : routings) {
+      Map<Integer, List<Effect>> parts =
+          effects.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      effect ->
+                          routing.get(
+                              cluster
+                                  .getConfig()
+                                  .getShardMap()
+                                  .getOriginalGroup(effect.resource())),
+                      TreeMap::new,
+                      Collectors.toList()));
+      Candidate.Builder candidate = Candidate.newBuilder();
+      parts.forEach(
+          (group, part) ->
+              candidate.addParts(
+                  Restores.describePart(group, ByteString.copyFrom(PartCodec.encodePart(part)))));
+      ByteString branchId = Digests.computeBranchId(decision, candidate.build());
+      if (branchIds.add(branchId)) {
+        savedBranches.add(new SavedBranch(decision, branchId, effects));
+        oracle.observeBranch(branchId, parts);
+      }
+    }
   }
 
   private String drawZone() {

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +40,15 @@ public final class SeedRunner {
   }
 
   public Summary runSeeds(int threadCount) throws InterruptedException, ExecutionException {
+    return runSeeds(threadCount, seed -> Simulation.runSeed(seed, null));
+  }
+
+  public Summary runSeeds(int threadCount, LongFunction<Simulation.Report> runSeed)
+      throws InterruptedException, ExecutionException {
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       for (Future<Object> worker :
           executor.invokeAll(
-              Collections.nCopies(threadCount, Executors.callable(this::runWorker)))) {
+              Collections.nCopies(threadCount, Executors.callable(() -> runWorker(runSeed))))) {
         worker.get();
       }
     }
@@ -50,9 +56,9 @@ public final class SeedRunner {
     return new Summary(startedCount, failures, counts);
   }
 
-  private void runWorker() {
+  private void runWorker(LongFunction<Simulation.Report> runSeed) {
     for (Long seed = takeSeed(); seed != null; seed = takeSeed()) {
-      addReport(Simulation.runSeed(seed, null));
+      addReport(runSeed.apply(seed));
     }
   }
 

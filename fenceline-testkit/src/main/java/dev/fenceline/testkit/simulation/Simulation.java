@@ -45,18 +45,30 @@ public final class Simulation {
   private final FaultSchedule faults;
   private final boolean replacesKeys;
   private final boolean switchesVersion;
+  private final Map<String, Long> zoneMoveCounts = new TreeMap<>();
+  private final ZoneMoveOperator.@Nullable Plan zoneMovePlan;
   private int retainedCommitCount;
 
-  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+  private Simulation(
+      long seed,
+      ZoneMoveOperator.@Nullable Plan zoneMovePlan,
+      @Nullable Consumer<String> traceOutput) {
+    this.zoneMovePlan = zoneMovePlan;
     SplittableRandom random = new SplittableRandom(seed);
     sampler = new RandomSampler(random.split());
-    profile = SwarmProfile.ofSeed(seed);
+    profile =
+        zoneMovePlan == null
+            ? SwarmProfile.ofSeed(seed)
+            : sampler.selectOne(
+                SwarmProfile.GENERAL, SwarmProfile.GENERAL, SwarmProfile.CONTENTION);
     // 7 is coprime to the periods of the profiles, so each profile has such seeds.
     replacesKeys = seed % 7 == 6;
     // So is 11.
-    switchesVersion = seed % 11 >= 9;
+    switchesVersion = seed % 11 >= 9 && zoneMovePlan == null;
     ClusterPlan plan =
-        PlanGenerator.drawPlan(sampler, profile)
+        (zoneMovePlan == null
+                ? PlanGenerator.drawPlan(sampler, profile)
+                : ZoneMoveOperator.drawPlan(sampler, profile))
             .withInitialVersion(switchesVersion ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
     cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
     cluster.getTrace().recordEvent(() -> profile + " " + plan);
@@ -67,18 +79,37 @@ public final class Simulation {
     }
     // 13 is coprime to the other periods too.
     snapshots =
-        seed % 13 < 3 ? new SnapshotWorkload(cluster, new RandomSampler(random.split())) : null;
+        seed % 13 < (zoneMovePlan == null ? 3 : 6)
+            ? new SnapshotWorkload(cluster, new RandomSampler(random.split()))
+            : null;
     replanning =
         seed % 13 >= 10 ? new ReplanningWorkload(cluster, new RandomSampler(random.split())) : null;
   }
 
   /** Runs one seed on the calling thread. {@code traceOutput} receives a line for each event. */
   public static Report runSeed(long seed, @Nullable Consumer<String> traceOutput) {
-    if (SwarmProfile.ofSeed(seed) == SwarmProfile.RESTORE) {
-      RestoreSimulation restores = new RestoreSimulation(seed, traceOutput);
+    return runSeed(seed, null, traceOutput);
+  }
+
+  /**
+   * Like {@link #runSeed}, while zones move. Any 80 consecutive seeds interrupt each step in each
+   * way.
+   */
+  public static Report runZoneMoveSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return runSeed(seed, ZoneMoveOperator.Plan.ofSeed(seed), traceOutput);
+  }
+
+  private static Report runSeed(
+      long seed,
+      ZoneMoveOperator.@Nullable Plan zoneMovePlan,
+      @Nullable Consumer<String> traceOutput) {
+    if (zoneMovePlan == null
+        ? SwarmProfile.ofSeed(seed) == SwarmProfile.RESTORE
+        : zoneMovePlan.restoresGroup()) {
+      RestoreSimulation restores = new RestoreSimulation(seed, zoneMovePlan, traceOutput);
       return runAndReport(seed, restores.getCluster(), restores::runRounds, restores::countEvents);
     }
-    Simulation simulation = new Simulation(seed, traceOutput);
+    Simulation simulation = new Simulation(seed, zoneMovePlan, traceOutput);
     return runAndReport(seed, simulation.cluster, simulation::runPhases, simulation::countEvents);
   }
 
@@ -117,9 +148,14 @@ public final class Simulation {
     boolean isLong =
         !isContended && sampler.drawPercent(cluster.getPlan().hasShortRetention() ? 15 : 3);
     long durationNanos =
-        TimeUnit.SECONDS.toNanos(isLong ? 16 : isContended ? 1 : sampler.selectOne(1, 2, 3));
+        TimeUnit.SECONDS.toNanos(
+            isLong ? 16 : zoneMovePlan != null ? 5 : isContended ? 1 : sampler.selectOne(1, 2, 3));
     workload.scheduleOperations(
-        isLong ? sampler.selectOne(40, 200) : isContended ? 40 : sampler.selectOne(15, 25, 40),
+        zoneMovePlan != null
+            ? 70
+            : isLong
+                ? sampler.selectOne(40, 200)
+                : isContended ? 40 : sampler.selectOne(15, 25, 40),
         durationNanos);
     if (snapshots != null) {
       snapshots.scheduleOperations(isLong ? 40 : 12, durationNanos);
@@ -131,8 +167,20 @@ public final class Simulation {
     if (replacesKeys || switchesVersion) {
       scheduleChanges(durationNanos);
     }
-    cluster.runFor(Duration.ofNanos(durationNanos));
-    faults.repairFaults();
+    if (zoneMovePlan == null) {
+      cluster.runFor(Duration.ofNanos(durationNanos));
+      faults.repairFaults();
+    } else {
+      var zones =
+          new ZoneMoveOperator(
+              cluster,
+              new MembershipOperator(cluster),
+              zoneMovePlan,
+              name -> zoneMoveCounts.merge("zone_move." + name, 1L, Long::sum));
+      zones.moveZones(durationNanos);
+      faults.repairFaults();
+      zones.finishOpenMove();
+    }
     workload.startFinalDecisions();
     cluster.runUntilClear(PROGRESS_TIMEOUT, workload::findPendingDecision);
     cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
@@ -148,7 +196,7 @@ public final class Simulation {
       cluster.runUntil(
           PROGRESS_TIMEOUT, "a snapshot succeeds", () -> snapshot.state() == Future.State.SUCCESS);
     }
-    if (cluster.getPlan().groupCount() > 1 && sampler.drawPercent(25)) {
+    if (zoneMovePlan == null && cluster.getPlan().groupCount() > 1 && sampler.drawPercent(25)) {
       new QuietPhase(cluster, sampler, workload, PROGRESS_TIMEOUT).runPhase();
       cluster.runUntilClear(PROGRESS_TIMEOUT, cluster::findUnsettledNode);
       cluster.getMonitor().checkFinalState();
@@ -163,7 +211,7 @@ public final class Simulation {
 
   private Map<String, Long> countEvents() {
     CommittedState state = cluster.getMonitor().getState();
-    Map<String, Long> counts = new TreeMap<>();
+    Map<String, Long> counts = new TreeMap<>(zoneMoveCounts);
     counts.put("events", cluster.getQueue().getExecutedCount());
     counts.put("simulated_ms", cluster.getQueue().getNowNanos() / 1_000_000);
     counts.put("membership_changes", (long) cluster.getMembership().getConfig().getGeneration());

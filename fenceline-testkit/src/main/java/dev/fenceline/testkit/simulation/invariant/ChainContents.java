@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -13,11 +14,13 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The outcomes and the applied effects in one history of each group. */
 final class ChainContents {
@@ -42,9 +45,13 @@ final class ChainContents {
   /** The {@link #formatEffectId ids} of the applied effects. */
   final Set<String> effectIds = new LinkedHashSet<>();
 
+  final Map<String, List<DeliveredEffect>> effectsByResource = new TreeMap<>();
+
+  private final ShardMap shardMap;
   private final Violations violations;
 
-  ChainContents(Violations violations, List<List<BlockResults>> chains) {
+  ChainContents(Violations violations, ShardMap shardMap, List<List<BlockResults>> chains) {
+    this.shardMap = shardMap;
     this.violations = violations;
     chains.stream()
         .flatMap(List::stream)
@@ -87,11 +94,16 @@ final class ChainContents {
         decision,
         new OutcomeId(OutcomeKind.COMMITTED, applied.getBranchId(), applied.getCommitTimestamp()));
     for (DeliveredEffect delivered : AppliedCursor.decodeBranch(applied).effects()) {
+      effectsByResource
+          .computeIfAbsent(delivered.effect().resource(), _ -> new ArrayList<>())
+          .add(delivered);
       String id = formatEffectId(delivered.effect(), decision.getIsCompensation());
       violations.check(
           effectIds.add(id), Invariant.AT_MOST_ONCE, "%s applied %s again", decision, id);
+      // After a zone move, the effect can be in another chain than its reversal.
       violations.check(
-          effectIds.contains(formatEffectId(delivered.effect(), /* isReversal= */ false)),
+          effectIds.contains(formatEffectId(delivered.effect(), /* isReversal= */ false))
+              || shardMap.listOwners(delivered.effect().resource()).size() > 1,
           Invariant.ATOMICITY,
           "%s applied %s, which is not applied",
           decision,

@@ -8,6 +8,8 @@ import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.RetentionPolicy;
+import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -25,6 +27,8 @@ import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
+import dev.fenceline.protocol.wire.ZoneMovePhase;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,6 +80,11 @@ public final class CommittedState {
 
   /** From before the switch to version 4, or imported. Their homes may promise no extension. */
   private final Set<DecisionKey> outcomesWithoutLeaseEnd = new HashSet<>();
+
+  /** The moves whose targets have committed their activation. */
+  private final Set<Integer> activatedMoveIds = new HashSet<>();
+
+  private final Set<Integer> sealedMoveIds = new HashSet<>();
 
   private long blockCount;
 
@@ -143,13 +152,13 @@ public final class CommittedState {
 
   public List<String> listResources(int group) {
     return resources.keySet().stream()
-        .filter(name -> membership.getConfig().getGroup(name) == group)
+        .filter(name -> membership.getConfig().getShardMap().listOwners(name).contains(group))
         .toList();
   }
 
   /** Returns the version of {@code resource} after the committed blocks up to {@code sequence}. */
-  long getVersionAt(String resource, long sequence) {
-    List<BlockResults> chain = chains.get(membership.getConfig().getGroup(resource));
+  long getVersionAt(String resource, int group, long sequence) {
+    List<BlockResults> chain = chains.get(group);
     int count = (int) Math.min(sequence, chain.size());
     long blockIndex =
         count == 0
@@ -205,10 +214,36 @@ public final class CommittedState {
         case VERDICT -> observeVerdict(receipt, result.getVerdict());
         case VOTE -> observeVote(receipt, result.getVote());
         case APPLIED -> observeApplied(receipt, result.getApplied());
+        case ZONE_MOVE -> observeZoneMove(result.getZoneMove());
         default -> {}
       }
     }
     blockCount++;
+  }
+
+  private void observeZoneMove(ZoneMoveStatus status) {
+    if (status.getPhase() == ZoneMovePhase.ZONE_SEALED) {
+      sealedMoveIds.add(status.getMoveId());
+    } else if (status.getPhase() == ZoneMovePhase.ZONE_ACTIVE) {
+      activatedMoveIds.add(status.getMoveId());
+      violations.check(
+          sealedMoveIds.contains(status.getMoveId()),
+          Invariant.ATOMICITY,
+          "move %d is activated without a seal",
+          status.getMoveId());
+    }
+  }
+
+  /** Returns -1 between a seal and its activation. */
+  private int getServingGroup(String name) {
+    ShardMap shardMap = membership.getConfig().getShardMap();
+    int group = shardMap.getOriginalGroup(name);
+    for (ZoneMove move : shardMap.listMoves(name)) {
+      if (sealedMoveIds.contains(move.id())) {
+        group = activatedMoveIds.contains(move.id()) ? move.target() : -1;
+      }
+    }
+    return group;
   }
 
   private void observeVote(Receipt receipt, Vote vote) {
@@ -459,7 +494,7 @@ public final class CommittedState {
         (resource, version) -> {
           List<Effect> resourceEffects = effectsByResource.getOrDefault(resource, List.of());
           violations.check(
-              membership.getConfig().getGroup(resource) == receipt.getGroup()
+              getServingGroup(resource) == receipt.getGroup()
                   && resourceEffects.equals(decided.effects().get(resource)),
               Invariant.VISIBILITY,
               "%s applied effects on %s that its winner lacks",

@@ -118,7 +118,7 @@ public final class Monitor {
     return version -> {
       replicaReadCount++;
       long sequence = certifiedSequence.getAsLong();
-      long minimumVersion = state.getVersionAt(resource, sequence);
+      long minimumVersion = state.getVersionAt(resource, replica.group(), sequence);
       violations.check(
           version >= minimumVersion,
           Invariant.REAL_TIME_ORDER,

@@ -2,11 +2,12 @@ package dev.fenceline.testkit.simulation.invariant;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.VoteCertificates;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -20,6 +21,7 @@ import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,7 +30,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +46,10 @@ public final class RestoreOracle {
 
   private record PartId(DecisionKey decision, int group) {}
 
-  private final ClusterConfig config;
+  private final Membership membership;
   private final Violations violations;
   private final List<List<BlockResults>> chains = new ArrayList<>();
-  private final Map<ByteString, List<Effect>> effectsByBranchId = new HashMap<>();
+  private final Map<ByteString, Map<Integer, List<Effect>>> partsByBranchId = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
 
   /** By receipt, the restart epoch of the first plan that has reinstated the block. */
@@ -65,10 +69,10 @@ public final class RestoreOracle {
 
   private final Set<String> deliveredEffectIds = new LinkedHashSet<>();
 
-  public RestoreOracle(ClusterConfig config, Violations violations) {
-    this.config = config;
+  public RestoreOracle(Membership membership, Violations violations) {
+    this.membership = membership;
     this.violations = violations;
-    for (int group = 0; group < config.groupCount(); group++) {
+    for (int group = 0; group < membership.getConfig().groupCount(); group++) {
       chains.add(new ArrayList<>());
     }
   }
@@ -78,8 +82,9 @@ public final class RestoreOracle {
     return Collections.unmodifiableList(chains.get(group));
   }
 
-  public void observeBranch(ByteString branchId, List<Effect> effects) {
-    effectsByBranchId.put(branchId, effects);
+  /** {@code parts} has the effects by group. */
+  public void observeBranch(ByteString branchId, Map<Integer, List<Effect>> parts) {
+    partsByBranchId.put(branchId, parts);
   }
 
   void observeBlock(Principal replica, Receipt receipt, BlockResults block) {
@@ -122,8 +127,8 @@ public final class RestoreOracle {
       IntFunction<List<BlockResults>> readRecord, Map<Certificate, Verdict> files) {
     List<List<BlockResults>> records =
         unplannedEpochs.keySet().stream().map(readRecord::apply).toList();
-    ChainContents kept = new ChainContents(violations, chains);
-    ChainContents recorded = new ChainContents(violations, records);
+    ChainContents kept = readContents(chains);
+    ChainContents recorded = readContents(records);
     knownOutcomes.clear();
     Stream.of(pinnedOutcomes, kept.outcomes, recorded.outcomes)
         .forEach(source -> source.forEach(this::addKnownOutcome));
@@ -135,7 +140,7 @@ public final class RestoreOracle {
         });
     knownOutcomes.forEach(
         (decision, outcome) -> {
-          if (unplannedEpochs.containsKey(config.getGroup(decision.getHome()))
+          if (unplannedEpochs.containsKey(membership.getConfig().getGroup(decision.getHome()))
               && !kept.verdicts.containsKey(decision)
               && !recorded.verdicts.containsKey(decision)) {
             pinnedOutcomes.put(decision, outcome);
@@ -218,8 +223,12 @@ public final class RestoreOracle {
     }
   }
 
+  private ChainContents readContents(List<List<BlockResults>> histories) {
+    return new ChainContents(violations, membership.getConfig().getShardMap(), histories);
+  }
+
   private ChainContents checkSafety() {
-    ChainContents contents = new ChainContents(violations, chains);
+    ChainContents contents = readContents(chains);
     knownOutcomes.forEach(
         (decision, known) ->
             checkOutcome(decision, known, contents.outcomes.getOrDefault(decision, known)));
@@ -240,9 +249,11 @@ public final class RestoreOracle {
                         checkOutcome(decision, known, contents.verdicts.get(decision))));
     contents.verdicts.forEach(
         (decision, outcome) ->
-            effectsByBranchId
-                .getOrDefault(outcome.branchId(), List.of())
-                .forEach(effect -> checkEffect(contents, decision, effect)));
+            partsByBranchId
+                .getOrDefault(outcome.branchId(), Map.of())
+                .forEach(
+                    (group, part) ->
+                        part.forEach(effect -> checkEffect(contents, decision, group, effect))));
     if (hasConsumer) {
       Stream.concat(contents.effectIds.stream(), deliveredEffectIds.stream())
           .forEach(
@@ -257,6 +268,42 @@ public final class RestoreOracle {
     violations.throwFirst();
   }
 
+  /** Lists the resources with an applied effect. */
+  public Set<String> listResources() {
+    return readContents(chains).effectsByResource.keySet();
+  }
+
+  /**
+   * Requires a settled state in which no restore has lost a block that a zone's move has copied.
+   */
+  public void checkResource(ResourceState state) {
+    List<DeliveredEffect> applied =
+        readContents(chains).effectsByResource.getOrDefault(state.resource(), List.of());
+    long balance = 0;
+    Set<String> holders = new TreeSet<>();
+    for (DeliveredEffect delivered :
+        applied.stream().sorted(Comparator.comparingLong(DeliveredEffect::version)).toList()) {
+      switch (delivered.effect()) {
+        case Effect.PostLedgerLine line -> balance += line.amount();
+        case Effect.AcquireLease lease -> holders.add(lease.holder());
+        case Effect.ReleaseLease release -> holders.remove(release.holder());
+        default -> {}
+      }
+    }
+    violations.check(
+        state.version() == applied.stream().map(DeliveredEffect::version).distinct().count()
+            && state.balance() == balance
+            && state.leases().stream()
+                .map(ResourceState.Lease::holder)
+                .collect(Collectors.toSet())
+                .equals(holders),
+        Invariant.VISIBILITY,
+        "a read returned %s after the effects %s",
+        state,
+        applied);
+    violations.throwFirst();
+  }
+
   private void checkOutcome(DecisionKey decision, OutcomeId known, @Nullable OutcomeId actual) {
     violations.check(
         known.equals(actual),
@@ -267,8 +314,7 @@ public final class RestoreOracle {
         actual == null ? "undecided" : actual);
   }
 
-  private void checkEffect(ChainContents contents, DecisionKey decision, Effect effect) {
-    int group = config.getGroup(effect.resource());
+  private void checkEffect(ChainContents contents, DecisionKey decision, int group, Effect effect) {
     String id = ChainContents.formatEffectId(effect, /* isReversal= */ false);
     // Neither a repair nor a compensation has commands.
     boolean isCommand = effect instanceof Effect.ExternalCommand;
@@ -288,7 +334,8 @@ public final class RestoreOracle {
     if (!isCommand && outcome != null && outcome.kind() == OutcomeKind.COMMITTED) {
       violations.check(
           contents.effectIds.contains(ChainContents.formatEffectId(effect, /* isReversal= */ true))
-              || namedParts.containsKey(new PartId(compensation, group)),
+              || membership.getConfig().getShardMap().listOwners(effect.resource()).stream()
+                  .anyMatch(owner -> namedParts.containsKey(new PartId(compensation, owner))),
           Invariant.NAMED_LOSS,
           "%s is compensated, but %s remains, and no part of the compensation is named",
           decision,
