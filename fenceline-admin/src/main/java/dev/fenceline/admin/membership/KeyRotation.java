@@ -8,10 +8,8 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.KeyReplacement;
-import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.ReplacementSteps;
-import dev.fenceline.protocol.crypto.CertificateAuthority;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.wire.MembershipChange;
@@ -23,14 +21,6 @@ import java.util.Objects;
 /** The steps that replace a member's keys. */
 public final class KeyRotation {
   private KeyRotation() {}
-
-  public static MemberSecrets generateSecrets(ClusterDirectory directory, Principal principal) {
-    return new MemberSecrets(
-        principal,
-        ClusterDirectory.parseKeyFile(
-            directory.getAuthorityKeyFile(),
-            key -> new CertificateAuthority(directory.getConfig().certificateAuthority(), key)));
-  }
 
   /** Returns whether the key of {@code principal} is retired, and its pin is not signed. */
   public static boolean lacksPin(ClusterConfig config, Principal principal) {

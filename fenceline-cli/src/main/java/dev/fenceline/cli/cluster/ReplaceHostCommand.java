@@ -265,7 +265,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
         session,
         replacement,
         replica,
-        KeyRotation.generateSecrets(session.getDirectory(), replica));
+        new MemberSecrets(replica, session.getDirectory().loadAuthority()));
     return KeyRotation.saveExpiringReceipts(
         session.getDirectory(), replica, getTimeout(), acceptsReceiptGap);
   }
@@ -295,7 +295,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
       session.publishChange(MembershipChanges.createMemberChange(config, member, entry), null);
     } else {
       session.ignoreReplica(member);
-      MemberSecrets secrets = KeyRotation.generateSecrets(session.getDirectory(), member);
+      MemberSecrets secrets = new MemberSecrets(member, session.getDirectory().loadAuthority());
       session.publishChange(createRotation(session, replacement, member, secrets), secrets);
     }
     printLine(

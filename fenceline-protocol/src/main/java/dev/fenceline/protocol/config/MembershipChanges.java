@@ -133,7 +133,7 @@ public final class MembershipChanges {
           "pin sequence %d of group %d"
               .formatted(change.getPin().getSequence(), change.getPin().getGroup());
       case SITE ->
-          "put %d members in site %s"
+          "assign %d members to site %s"
               .formatted(change.getSite().getPrincipalsCount(), change.getSite().getSite());
       case TERMINAL -> "add terminal " + change.getTerminal().getName();
       case RESTORE ->
