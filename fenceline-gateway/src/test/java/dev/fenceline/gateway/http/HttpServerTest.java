@@ -252,6 +252,10 @@ class HttpServerTest {
 
   @Test
   void sendsWholeResponsesFromFilesAndKeepsMemoryForUploads() throws IOException {
+    checkResponsesFromFiles();
+  }
+
+  private void checkResponsesFromFiles() throws IOException {
     server.close();
     startServer(HttpServer.IDLE_TIMEOUT, BufferBudget.MAX_FILE_BYTES);
     byte[] body = new byte[8 << 20];
@@ -285,7 +289,7 @@ class HttpServerTest {
                 .build();
     socketFactory = clientContext.context().getSocketFactory();
 
-    sendsWholeResponsesFromFilesAndKeepsMemoryForUploads();
+    checkResponsesFromFiles();
   }
 
   @Test
