@@ -75,11 +75,12 @@ public final class MonitoredDecision {
                 launchStart,
                 monitor.recordStart()));
     List<BranchId> ranking = decision.getBranchIds();
+List<Branch> ranked = List.copyOf(branches);
     return coordinator.checkResult(
         startCommit.apply(ranking).whenComplete((_, _) -> recordEnd.run()),
         outcome -> {
           coordinator.checkOutcome(outcome);
-          monitor.checkRanking(ranking, outcome);
+          monitor.checkRanking(ranking, ranked, outcome);
         });
   }
 

@@ -133,18 +133,29 @@ public final class ClientMonitor {
   }
 
   /** Checks that a commit reports success exactly if the winner is in its {@code ranking}. */
-  public void checkRanking(List<BranchId> ranking, Outcome outcome) {
+  public void checkRanking(List<BranchId> ranking, List<Branch> branches, Outcome outcome) {
     violations.check(
         switch (outcome) {
           case Outcome.Committed committed ->
-              committed.branchIndex().equals(OptionalInt.of(ranking.indexOf(committed.branchId())));
-          case Outcome.Conflict conflict -> !ranking.contains(conflict.winner().branchId());
+              committed.branchIndex().equals(OptionalInt.of(findRank(ranking, branches, committed)));
+          case Outcome.Conflict conflict -> findRank(ranking, branches, conflict.winner()) < 0;
           default -> true;
         },
         Invariant.CLIENT_OUTCOME,
         "a commit of %s returned %s",
         ranking,
         outcome);
+  }
+
+  /** A branch has another id under each routing of its zones. Returns -1 for another branch. */
+  private int findRank(List<BranchId> ranking, List<Branch> branches, Outcome.Committed winner) {
+    for (int index = 0; index < ranking.size(); index++) {
+      if (ranking.get(index).equals(winner.branchId())
+          || state.listMovedBranchIds(winner.decision().toKey(), branches.get(index).effects()).contains(winner.branchId().bytes())) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   /** Checks a report that every group has applied the winner of {@code decision}. */

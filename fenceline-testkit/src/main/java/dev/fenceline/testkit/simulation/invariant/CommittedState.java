@@ -1,5 +1,7 @@
 package dev.fenceline.testkit.simulation.invariant;
 
+import java.util.stream.Collectors;
+import dev.fenceline.protocol.restore.Restores;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.TimeWindow;
@@ -168,6 +170,24 @@ public final class CommittedState {
             .filter(version -> version.blockIndex() <= blockIndex)
             .count()
         - 1;
+  }
+
+  /** Lists the ids of a branch under every routing so far, or none if no zone has been sealed. */
+  List<ByteString> listMovedBranchIds(DecisionKey decision, List<Effect> effects) {
+    ShardMap shardMap = membership.getConfig().getShardMap();
+    for (int id : sealedMoveIds) {
+      shardMap = shardMap.withCompletedMove(id);
+    }
+    List<ByteString> ids = new ArrayList<>();
+    for (int version = 0; !sealedMoveIds.isEmpty() && version <= shardMap.getVersion(); version++) {
+      ShardMap routing = shardMap.truncateTo(version);
+      Candidate.Builder branch = Candidate.newBuilder();
+      effects.stream()
+          .collect(Collectors.groupingBy(effect -> routing.getGroup(effect.resource()), TreeMap::new, Collectors.toList()))
+          .forEach((group, part) -> branch.addParts(Restores.describePart(group, ByteString.copyFrom(PartCodec.encodePart(part)))));
+      ids.add(Digests.computeBranchId(decision, branch.build()));
+    }
+    return ids;
   }
 
   Map<DecisionKey, Decided> getDecisions() {
