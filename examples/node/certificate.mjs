@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import { verifySignature } from "./ed25519.mjs";
 import { narrowInteger } from "./json.mjs";
-import { listReplacements, listRestores } from "./membership.mjs";
+import { listHomeGroups, listReplacements, listRestores } from "./membership.mjs";
 import { Message } from "./protobuf.mjs";
 import { encodeBranch, findWinner } from "./votes.mjs";
 
@@ -433,7 +433,7 @@ function verifyMerklePath(included, receipt) {
 function readDecision(cluster, group, key) {
   const home = key.getBytes(1).toString();
   checkCondition(
-    findGroup(cluster, home) === group,
+    listHomeGroups(cluster.changes ?? [], home, findGroup(cluster, home)).includes(group),
     `group=${group} is not the decision's home group`,
   );
   return {

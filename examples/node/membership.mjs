@@ -39,3 +39,27 @@ export function listRestores(changes, group) {
     .filter((restore) => restore.getUint32(1) === group)
     .map((restore) => ({ restartEpoch: restore.getInt64(2), keptSequence: restore.getInt64(3) }));
 }
+
+/**
+ * Lists the groups that may certify a decision of `home`: its original group, and the target of
+ * each move that has started while its source held the zone.
+ * @type {(changes: {bytes: string}[], home: string, originalGroup: number | undefined) => number[]}
+ */
+export function listHomeGroups(changes, home, originalGroup) {
+  if (originalGroup === undefined) return [];
+  const groups = [originalGroup];
+  const selectors = [home, `${home.split("/")[0]}/*`];
+  let owner = originalGroup;
+  let target = owner;
+  for (const { bytes } of changes) {
+    const change = new Message(Buffer.from(bytes, "base64")).getMessage(1);
+    for (const start of change.listMessages(21)) {
+      const isMoved =
+        selectors.includes(start.getBytes(1).toString()) && start.getUint32(2) === owner;
+      target = isMoved ? start.getUint32(3) : owner;
+      groups.push(target);
+    }
+    if (change.listMessages(22).some((end) => end.listBytes(2).length > 0)) owner = target;
+  }
+  return groups;
+}

@@ -39,6 +39,9 @@ public interface ClusterOperations {
   /** Runs any query, with the guarantees of a read. */
   CompletableFuture<QueryResult> runQuery(int group, Query query);
 
+  /** Like {@link #runQuery}, in the group that serves a zone or resource. It follows a move. */
+  CompletableFuture<QueryResult> runQueryAtOwner(String zoneOrResource, Query query);
+
   /** Distrusts the group that valid evidence names, and sends the evidence to its replicas. */
   void reportEvidence(Evidence evidence);
 }

@@ -51,6 +51,7 @@ final class ZoneMoveRequests {
         .setRequestDigest(
             Digests.computeDigest(Digests.Domain.ZONE_MOVE_REQUEST, request.toByteString()))
         .setMoveId(move.id())
+        .setSource(move.source())
         .setSequence(state.sequence)
         .setPageCount(row.getPageCount())
         .setDigest(row.getDigest())

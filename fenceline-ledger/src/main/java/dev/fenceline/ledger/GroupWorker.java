@@ -304,6 +304,9 @@ final class GroupWorker {
       ledger.applyDelivery(delivery);
       streamError = "";
       confirmOutages();
+      if (!delivery.listZoneMoves().isEmpty()) {
+        Objects.requireNonNull(consumer).acknowledge(ledger.getDurableState().getPosition(group));
+      }
     } catch (DeliveryPlan.UncertainCommandException exception) {
       stopDelivery(String.valueOf(exception.getMessage()));
     }

@@ -15,6 +15,12 @@ public interface DeliveredBlock {
   /** Decodes the branches that have at least one effect in this block, in order. */
   List<DeliveredBranch> listBranches();
 
+  /** Decodes the state that a zone move has copied in this block. Apply it before the branches. */
+  List<ZoneRecordPage> listZoneRecords();
+
+  /** Decodes this block's steps of zone moves. */
+  List<ZoneMoveEvent> listZoneMoves();
+
   /**
    * Returns the certified bytes, for an archive: a serialized {@code fenceline.v1.BlockResults}.
    */

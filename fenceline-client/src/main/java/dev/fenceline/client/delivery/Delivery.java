@@ -12,4 +12,9 @@ public record Delivery(List<DeliveredBlock> blocks, Position position) {
   public List<DeliveredBranch> listBranches() {
     return blocks.stream().flatMap(block -> block.listBranches().stream()).toList();
   }
+
+  /** Decodes the steps of zone moves in all blocks, in order. */
+  public List<ZoneMoveEvent> listZoneMoves() {
+    return blocks.stream().flatMap(block -> block.listZoneMoves().stream()).toList();
+  }
 }

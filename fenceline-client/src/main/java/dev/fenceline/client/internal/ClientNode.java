@@ -93,7 +93,7 @@ public final class ClientNode implements ClientEndpoint {
             encoder,
             this::readFirstLease,
             this::readOutcomeAnswer);
-    this.operations = new Operations(environment, dispatcher, sessions);
+    this.operations = new Operations(environment, dispatcher, sessions, router);
     this.queries = new Queries(coordinator, router, encoder, operations);
     this.snapshots = new SnapshotOpener(environment, dispatcher, sessions, router, encoder);
     this.onClose = onClose;

@@ -18,6 +18,8 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.wire.Answer;
@@ -50,6 +52,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,12 +174,28 @@ public final class LedgerClient implements AutoCloseable {
   public CompletableFuture<CommandAnswer> readCommandState(
       String resource, DecisionKey decision, long commitTimestamp) {
     Names.checkResource(resource);
+    // A command runs in the group that held its resource at the commit.
+    CompletableFuture<CommandAnswer> answer =
+        CompletableFuture.completedFuture(
+            CommandAnswer.newBuilder().setState(CommandState.COMMAND_NOT_FOUND).build());
+    for (int group : getConfig().listOwnersAt(resource, commitTimestamp)) {
+      answer =
+          answer.thenCompose(
+              earlier ->
+                  earlier.getState() == CommandState.COMMAND_NOT_FOUND
+                      ? readCommandState(group, resource, decision, commitTimestamp)
+                      : CompletableFuture.completedFuture(earlier));
+    }
+    return answer;
+  }
+
+  private CompletableFuture<CommandAnswer> readCommandState(
+      int group, String resource, DecisionKey decision, long commitTimestamp) {
     CommandQuery.Builder query =
         CommandQuery.newBuilder()
             .setResource(resource)
             .setDecision(decision)
             .setCommitTimestamp(commitTimestamp);
-    int group = getConfig().getGroup(resource);
     Query.Builder effects = Query.newBuilder().setAppliedEffects(decision);
     if (getConfig().getProtocolVersion().reportsAppliedSequence()) {
       effects.setAppliedResource(resource);
@@ -216,7 +236,8 @@ public final class LedgerClient implements AutoCloseable {
   /** Fails if the winner has, or may have, a part in {@code group}, which has no result of it. */
   private CompletableFuture<Void> checkNoPart(int group, DecisionKey decision) {
     int homeGroup = getConfig().getGroup(decision.getHome());
-    return runQuery(homeGroup, Query.newBuilder().setOutcome(decision).build())
+    Query outcome = Query.newBuilder().setOutcome(decision).build();
+    return runQuery(operations -> operations.runQueryAtOwner(decision.getHome(), outcome))
         .thenCompose(
             answer ->
                 BranchParts.checkAbsence(
@@ -237,14 +258,43 @@ public final class LedgerClient implements AutoCloseable {
   public CompletableFuture<LedgerStatus> setOutage(String resource, boolean isDown, String reason) {
     Names.checkResource(resource);
     Names.checkText("reason", reason, 0, Limits.MAX_TEXT_BYTES);
-    Outage.Builder outage =
-        Outage.newBuilder().setResource(resource).setIsDown(isDown).setReason(reason);
+    Outage outage =
+        Outage.newBuilder().setResource(resource).setIsDown(isDown).setReason(reason).build();
     int group = getConfig().getGroup(resource);
+    return setOutage(group, outage)
+        .thenCompose(
+            status -> {
+              // The shard has sent its membership changes before its reply.
+              List<ShardMap> versions = getConfig().getShardMap().listVersions();
+              int nextGroup = versions.get(versions.size() - 1).getGroup(resource);
+              return nextGroup == group || !isConsumed(nextGroup)
+                  ? CompletableFuture.completedFuture(status)
+                  : setOutage(nextGroup, outage).thenApply(unused -> status);
+            });
+  }
+
+  /**
+   * As the operator, gives the target's shard the source's outages in the zones of an open move.
+   */
+  public CompletableFuture<Void> synchronizeOutages(ZoneMove move) {
+    if (!isConsumed(move.source()) || !isConsumed(move.target())) {
+      return CompletableFuture.allOf();
+    }
+    // This client may not have learned the move yet.
+    ShardMap known = getConfig().getShardMap();
+    List<ZoneMove> moves =
+        Stream.concat(
+                known.moves().stream().filter(other -> other.id() < move.id()), Stream.of(move))
+            .toList();
+    return new OutageTransfer(this, new ShardMap(known.terminals(), moves), move).copyOutages();
+  }
+
+  CompletableFuture<LedgerStatus> setOutage(int group, Outage outage) {
     LedgerRequest.Builder confirmation =
         LedgerRequest.newBuilder().setConfirmOutages(LedgerStatusQuery.getDefaultInstance());
     return sendRequest(group, LedgerRequest.newBuilder().setSetOutage(outage))
         .thenCompose(unused -> sendRequest(group, confirmation))
-        .thenCompose(reply -> checkConfirmation(group, outage.build(), reply.getStatus()));
+        .thenCompose(reply -> checkConfirmation(group, outage, reply.getStatus()));
   }
 
   private static CompletableFuture<LedgerStatus> checkConfirmation(
@@ -330,10 +380,15 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   private CompletableFuture<Answer> runQuery(int group, Query query) {
+    return runQuery(operations -> operations.runQuery(group, query));
+  }
+
+  private CompletableFuture<Answer> runQuery(
+      Function<ClusterOperations, CompletableFuture<ClusterOperations.QueryResult>> call) {
     ClusterOperations operations = getReplicas();
     return operations == null
         ? CompletableFuture.failedFuture(LedgerChannel.createClosedFailure())
-        : operations.runQuery(group, query).thenApply(result -> result.answer());
+        : call.apply(operations).thenApply(result -> result.answer());
   }
 
   /** Returns null after {@link #close}. */

@@ -47,6 +47,9 @@ final class Acknowledger {
   /** The last block with a result other than maintenance. */
   private long significantSequence;
 
+  /** The last block whose acknowledgement a zone move awaits. */
+  private long urgentSequence;
+
   private long nextSendTimeMs;
   private long retryDelayMs = FIRST_RETRY_DELAY_MS;
 
@@ -73,6 +76,10 @@ final class Acknowledger {
   }
 
   void onBlock(StreamBlock block) {
+    if (ZoneResults.listStatuses(block.results()).stream()
+        .anyMatch(status -> ZoneResults.decodeEvent(status).isPresent())) {
+      urgentSequence = block.receipt().getSequence();
+    }
     for (ByteString result : block.results()) {
       Result.KindCase kind = StreamBlock.getKind(result);
       if (kind != Result.KindCase.ACKNOWLEDGED && kind != Result.KindCase.WATERMARK) {
@@ -80,6 +87,10 @@ final class Acknowledger {
         return;
       }
     }
+  }
+
+  boolean isUrgent() {
+    return confirmedSequence < urgentSequence;
   }
 
   void setDurableBlock(long epoch, long sequence) {
@@ -117,7 +128,7 @@ final class Acknowledger {
 
   /** Sends to the leader first. A retry goes to every replica, and followers forward it. */
   void sendIfDue() {
-    if (!confirmations.isEmpty()) {
+    if (!confirmations.isEmpty() || isUrgent()) {
       skipInterval();
     }
     if (context.getTimeMs() >= nextSendTimeMs) {

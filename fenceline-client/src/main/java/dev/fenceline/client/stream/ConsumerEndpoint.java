@@ -167,8 +167,10 @@ public final class ConsumerEndpoint implements EffectConsumer {
   public synchronized Watch watchEffects(
       SnapshotCursor cursor, String prefix, Watch.Handler handler) {
     cursor.positions().forEach(position -> checkSubscribable(position.getGroup()));
-    var watch = new SnapshotWatch(cursor, new ResourceSelection.Prefix(prefix).prefix(), handler);
-    watch.subscribeToGroups(this);
+    var watch =
+        new SnapshotWatch(
+            this, environment, cursor, new ResourceSelection.Prefix(prefix).prefix(), handler);
+    watch.start();
     return watch;
   }
 

@@ -124,6 +124,9 @@ public final class GroupStream {
   void acknowledgePosition(Position saved) {
     if (!isLost(saved.getEpoch(), saved.getSequence())) {
       acknowledger.setDurableBlock(saved.getEpoch(), saved.getSequence());
+      if (acknowledger.isUrgent()) {
+        updateAcknowledgement();
+      }
     }
   }
 

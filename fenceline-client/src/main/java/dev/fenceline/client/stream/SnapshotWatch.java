@@ -1,5 +1,6 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
@@ -8,47 +9,66 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.Subscription;
 import dev.fenceline.client.delivery.Watch;
-import java.util.ArrayList;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.runtime.Environment;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One subscription for each group of a cursor, without the commits that its snapshot includes. */
+/**
+ * One subscription for each group of a cursor, without the commits that its snapshot includes. It
+ * follows a zone to its new group, whose subscription pauses until the source has reached the seal.
+ */
 final class SnapshotWatch implements Watch {
+  private final EffectConsumer consumer;
+  private final Environment environment;
   private final String prefix;
   private final Handler handler;
-  private final List<Subscription> subscriptions = new ArrayList<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-  private volatile SnapshotCursor cursor;
 
-  SnapshotWatch(SnapshotCursor cursor, String prefix, Handler handler) {
+  /** Serializes the handler's calls. The monitor of the watch is never held during one. */
+  private final Object handlerLock = new Object();
+
+  // Guarded by this.
+  private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
+  private final Map<Integer, List<ZoneMoveEvent>> pausingEvents = new HashMap<>();
+  private SnapshotCursor cursor;
+  private boolean isCancelled;
+
+  SnapshotWatch(
+      EffectConsumer consumer,
+      Environment environment,
+      SnapshotCursor cursor,
+      String prefix,
+      Handler handler) {
+    this.consumer = consumer;
+    this.environment = environment;
     this.prefix = prefix;
     this.cursor = cursor;
     this.handler = handler;
   }
 
-  /** The caller has checked that {@code consumer} can subscribe to every group. */
-  void subscribeToGroups(EffectConsumer consumer) {
-    List<Position> positions = cursor.positions();
-    positions.forEach(start -> subscriptions.add(consumer.subscribe(start, this::deliverEffects)));
-    CompletableFuture<?>[] ends = new CompletableFuture<?>[positions.size()];
-    for (int index = 0; index < ends.length; index++) {
-      int group = positions.get(index).getGroup();
-      ends[index] =
-          subscriptions
-              .get(index)
-              .getTermination()
-              .whenComplete((unused, failure) -> endWatch(group, failure));
-    }
+  /** The caller has checked that the consumer can subscribe to every group of the cursor. */
+  void start() {
+    Consumer<ClusterConfig> listener = config -> environment.scheduler().execute(this::followMoves);
+    environment.membership().addListener(listener);
     var unused =
-        CompletableFuture.allOf(ends).whenComplete((none, failure) -> completeTermination());
+        termination.whenComplete(
+            (none, failure) -> environment.membership().removeListener(listener));
+    followMoves();
   }
 
   @Override
-  public SnapshotCursor getCursor() {
+  public synchronized SnapshotCursor getCursor() {
     return cursor;
   }
 
@@ -59,25 +79,107 @@ final class SnapshotWatch implements Watch {
 
   @Override
   public void cancel() {
-    subscriptions.forEach(Subscription::cancel);
+    List<Subscription> running;
+    synchronized (this) {
+      isCancelled = true;
+      running = List.copyOf(subscriptions.values());
+    }
+    running.forEach(Subscription::cancel);
+    Throwable failure = firstFailure.get();
+    if (running.isEmpty() && failure == null) {
+      termination.complete(null);
+    } else if (running.isEmpty()) {
+      termination.completeExceptionally(failure);
+    }
   }
 
-  private synchronized void deliverEffects(Delivery delivery) throws Exception {
-    try {
-      delivery.blocks().forEach(block -> cursor.checkBlock(delivery.position().getGroup(), block));
-    } catch (DeliveryException expiry) {
-      firstFailure.compareAndSet(null, expiry);
-      throw expiry;
+  private void followMoves() {
+    synchronized (this) {
+      cursor = MovedZoneStreams.addTargets(environment.config(), cursor, prefix);
     }
-    SnapshotCursor next = cursor.withPosition(delivery.position());
-    handler.handleBranches(
-        delivery.listBranches().stream()
-            .filter(branch -> !next.includesCommit(branch.commitTimestamp()))
-            .map(this::selectEffects)
-            .filter(branch -> !branch.effects().isEmpty())
-            .toList(),
-        next);
-    cursor = next;
+    subscribeToGroups();
+  }
+
+  /** Locks the consumer first, as its own methods do when they call the watch. */
+  private void subscribeToGroups() {
+    Map<Integer, Subscription> added = new TreeMap<>();
+    try {
+      synchronized (consumer) {
+        synchronized (this) {
+          for (Position position : cursor.positions()) {
+            int group = position.getGroup();
+            if (!isCancelled
+                && !subscriptions.containsKey(group)
+                && !MovedZoneStreams.isBeforeSeal(
+                    pausingEvents.getOrDefault(group, List.of()), cursor.positions())) {
+              pausingEvents.remove(group);
+              added.put(group, consumer.subscribe(position, this::deliverEffects));
+              subscriptions.putAll(added);
+            }
+          }
+        }
+      }
+    } catch (IllegalArgumentException | IllegalStateException exception) {
+      firstFailure.compareAndSet(null, exception);
+      cancel();
+    }
+    added.forEach(
+        (group, subscription) -> {
+          var unused =
+              subscription
+                  .getTermination()
+                  .whenComplete((none, failure) -> onTermination(group, failure));
+        });
+  }
+
+  private void deliverEffects(Delivery delivery) throws Exception {
+    int group = delivery.position().getGroup();
+    synchronized (handlerLock) {
+      List<DeliveredBlock> blocks = takeReadyBlocks(group, delivery.blocks());
+      if (blocks.isEmpty()) {
+        return;
+      }
+      Position end =
+          blocks.size() == delivery.blocks().size()
+              ? delivery.position()
+              : blocks.get(blocks.size() - 1).getPosition();
+      SnapshotCursor next = getCursor().withPosition(end);
+      handler.handleBranches(
+          new Delivery(blocks, end)
+              .listBranches().stream()
+                  .filter(branch -> !next.includesCommit(branch.commitTimestamp()))
+                  .map(this::selectEffects)
+                  .filter(branch -> !branch.effects().isEmpty())
+                  .toList(),
+          next);
+      synchronized (this) {
+        cursor = cursor.withPosition(end);
+        if (pausingEvents.isEmpty()) {
+          return;
+        }
+      }
+    }
+    subscribeToGroups();
+  }
+
+  /** Ends the group's subscription at a block that must wait, and returns the blocks before it. */
+  private synchronized List<DeliveredBlock> takeReadyBlocks(
+      int group, List<DeliveredBlock> blocks) {
+    for (int index = 0; index < blocks.size(); index++) {
+      try {
+        cursor.checkBlock(group, blocks.get(index));
+      } catch (DeliveryException expiry) {
+        firstFailure.compareAndSet(null, expiry);
+        throw expiry;
+      }
+      List<ZoneMoveEvent> events = blocks.get(index).listZoneMoves();
+      if (MovedZoneStreams.isBeforeSeal(events, cursor.positions())) {
+        pausingEvents.put(group, events);
+        Objects.requireNonNull(subscriptions.get(group)).cancel();
+        return blocks.subList(0, index);
+      }
+    }
+    return blocks;
   }
 
   private DeliveredBranch selectEffects(DeliveredBranch branch) {
@@ -90,21 +192,21 @@ final class SnapshotWatch implements Watch {
             .toList());
   }
 
-  private void endWatch(int group, @Nullable Throwable failure) {
+  private void onTermination(int group, @Nullable Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     boolean isRestored =
         cause instanceof DeliveryException exception
             && exception.getCode() == DeliveryException.Code.COMMITS_LOST;
-    firstFailure.compareAndSet(null, isRestored ? cursor.createExpiry(group) : cause);
-    cancel();
-  }
-
-  private void completeTermination() {
-    Throwable failure = firstFailure.get();
-    if (failure == null) {
-      termination.complete(null);
+    firstFailure.compareAndSet(null, isRestored ? getCursor().createExpiry(group) : cause);
+    boolean isPaused;
+    synchronized (this) {
+      subscriptions.remove(group);
+      isPaused = cause == null && !isCancelled && pausingEvents.containsKey(group);
+    }
+    if (isPaused) {
+      subscribeToGroups();
     } else {
-      termination.completeExceptionally(failure);
+      cancel();
     }
   }
 }

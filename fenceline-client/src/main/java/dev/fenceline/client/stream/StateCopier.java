@@ -222,6 +222,12 @@ public final class StateCopier {
   }
 
   private void replayDelivery(Delivery delivery) {
+    if (delivery.blocks().stream().anyMatch(block -> !block.listZoneRecords().isEmpty())) {
+      throw new DeliveryException(
+          DeliveryException.Code.UNAVAILABLE,
+          group,
+          "a zone has moved into the group during the copy");
+    }
     for (DeliveredBranch branch : delivery.listBranches()) {
       branch
           .effects()

@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
+import dev.fenceline.client.delivery.ZoneRecordPage;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,22 @@ public record VerifiedBlock(
     return StreamBlock.selectApplied(results).stream()
         .map(result -> AppliedCursor.decodeBranch(StreamBlock.parseResult(result).getApplied()))
         .filter(branch -> !branch.effects().isEmpty())
+        .toList();
+  }
+
+  @Override
+  public List<ZoneRecordPage> listZoneRecords() {
+    return ZoneResults.listStatuses(block.results()).stream()
+        .filter(ZoneMoveStatus::hasImportedPage)
+        .map(ZoneResults::decodePage)
+        .toList();
+  }
+
+  @Override
+  public List<ZoneMoveEvent> listZoneMoves() {
+    return ZoneResults.listStatuses(block.results()).stream()
+        .flatMap(status -> ZoneResults.decodeEvent(status).stream())
+        .distinct()
         .toList();
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,11 +35,14 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
 
   /**
    * A snapshot's cursor may name other groups than {@code groups}, of which those that {@code
-   * isNeeded} selects count too. Another cursor may precede the groups from {@code firstAddedGroup}
-   * on, which then start at their first block.
+   * isNeeded} selects count too. Another cursor may precede the groups that have an entry in {@code
+   * laterStarts}.
    */
   static Cursor parseCursor(
-      String text, List<Integer> groups, int firstAddedGroup, IntPredicate isNeeded) {
+      String text,
+      List<Integer> groups,
+      Map<Integer, Position> laterStarts,
+      IntPredicate isNeeded) {
     if (text.equals("now")) {
       return new Cursor(groups, List.of(), null);
     }
@@ -64,9 +68,9 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
     List<Position> positions = new ArrayList<>(named.toList());
     for (int group : groups) {
       if (snapshot == null
-          && group >= firstAddedGroup
+          && laterStarts.containsKey(group)
           && positions.stream().noneMatch(position -> position.getGroup() == group)) {
-        positions.add(Position.createStart(group));
+        positions.add(laterStarts.get(group));
       }
     }
     positions.sort(Comparator.comparingInt(Position::getGroup));

@@ -97,9 +97,7 @@ public final class EffectRoutes {
     var groups = new WatchedGroups(() -> directory.get().getConfig(), coordinator, prefix);
     Cursor cursor = groups.parseCursor(cursorText);
     return hub.openWatch(
-        cursor,
-        new EffectFilter(prefix, cursor.snapshot()),
-        cursor.snapshot() == null ? groups::pollNewGroups : List::of);
+        cursor, new EffectFilter(prefix, cursor.snapshot()), groups::pollNewGroups);
   }
 
   /** Returns the prefix of the names that match both {@code terminal} and {@code prefix}. */

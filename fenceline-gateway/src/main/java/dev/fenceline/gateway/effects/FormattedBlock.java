@@ -5,6 +5,7 @@ import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.gateway.api.ResultJson;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
@@ -19,7 +20,11 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FormattedBlock(
-    DeliveredBlock source, Position position, List<FormattedBranch> branches, long heapBytes) {
+    DeliveredBlock source,
+    Position position,
+    List<FormattedBranch> branches,
+    List<ZoneMoveEvent> zoneMoves,
+    long heapBytes) {
   /** A block's JSON can be hundreds of times its encoding, so readers format the excess. */
   private static final int MAX_JSON_BYTES = 2 << 20;
 
@@ -59,7 +64,8 @@ record FormattedBlock(
             + 2L * block.encodeBlock().length
             + jsonBytes
             + effectCount * EFFECT_OVERHEAD_BYTES;
-    return new FormattedBlock(block, block.getPosition(), branches, heapBytes);
+    return new FormattedBlock(
+        block, block.getPosition(), branches, block.listZoneMoves(), heapBytes);
   }
 
   private static byte[] formatHead(DeliveredBranch branch) {

@@ -3,6 +3,8 @@ package dev.fenceline.gateway.effects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.stream.MovedZoneStreams;
 import dev.fenceline.gateway.http.EventStream;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Response;
@@ -196,7 +198,7 @@ final class Watch {
       PartialBlock partial = partialBlock;
       Follower follower = partial == null ? selectNextFollower() : partial.follower();
       FormattedBlock block = follower.readNextBlock();
-      if (block == null) {
+      if (block == null || (partial == null && isBeforeSeal(block))) {
         if (partial != null || ++idleCount == followers.size()) {
           return true;
         }
@@ -207,7 +209,8 @@ final class Watch {
         throw Problem.fromCode("UNAVAILABLE", "a restore has replaced a block during its event");
       }
       if (filter.snapshot() != null) {
-        filter.snapshot().checkBlock(follower.position.getGroup(), block.source());
+        new SnapshotCursor(filter.snapshot().timestamp(), List.of(follower.position))
+            .checkBlock(follower.position.getGroup(), block.source());
       }
       if (!open.writer().writeBlock(block, () -> formatCursor(block.position()), MAX_WRITE_BYTES)) {
         partialBlock = new PartialBlock(follower, block.position());
@@ -222,6 +225,13 @@ final class Watch {
     // A reader that is behind may never be idle at a tick.
     writeStatus(open.output());
     return false;
+  }
+
+  /** A moved zone's effects in its new group follow those in its source. */
+  private boolean isBeforeSeal(FormattedBlock block) {
+    return !block.zoneMoves().isEmpty()
+        && MovedZoneStreams.isBeforeSeal(
+            block.zoneMoves(), followers.stream().map(follower -> follower.position).toList());
   }
 
   private Follower selectNextFollower() {

@@ -1,14 +1,22 @@
 package dev.fenceline.gateway.effects;
 
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.stream.MovedZoneStreams;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.config.ZoneMove;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the groups of one watch, and follows changes of the configuration. */
 final class WatchedGroups {
@@ -16,6 +24,9 @@ final class WatchedGroups {
   private final Principal coordinator;
   private final String prefix;
   private ClusterConfig config;
+
+  /** The positions at which the watch has started each group, if it follows a snapshot. */
+  private @Nullable SnapshotCursor snapshot;
 
   WatchedGroups(Supplier<ClusterConfig> currentConfig, Principal coordinator, String prefix) {
     this.currentConfig = currentConfig;
@@ -25,8 +36,20 @@ final class WatchedGroups {
   }
 
   Cursor parseCursor(String text) {
-    Cursor cursor =
-        Cursor.parseCursor(text, listGroups(), config.getOriginalGroupCount(), this::isNeeded);
+    Cursor cursor = Cursor.parseCursor(text, listGroups(), collectLaterStarts(), this::isNeeded);
+    if (cursor.snapshot() != null) {
+      SnapshotCursor extended =
+          MovedZoneStreams.addTargets(
+              config,
+              new SnapshotCursor(cursor.snapshot().timestamp(), cursor.positions()),
+              prefix);
+      snapshot = extended;
+      cursor =
+          new Cursor(
+              extended.positions().stream().map(Position::getGroup).toList(),
+              extended.positions(),
+              extended);
+    }
     cursor.groups().forEach(this::checkGrant);
     return cursor;
   }
@@ -48,23 +71,65 @@ final class WatchedGroups {
     return true;
   }
 
-  /** Returns the start of each added group that the selection has gained since the last call. */
+  /** Returns the start of each group that the selection has gained since the last call. */
   List<Position> pollNewGroups() {
     ClusterConfig latest = currentConfig.get();
     if (latest.getGeneration() == config.getGeneration()) {
       return List.of();
     }
+    SnapshotCursor earlier = snapshot;
+    if (earlier != null) {
+      config = latest;
+      SnapshotCursor extended = MovedZoneStreams.addTargets(config, earlier, prefix);
+      snapshot = extended;
+      List<Position> targets =
+          extended.positions().stream()
+              .filter(position -> !earlier.positions().contains(position))
+              .toList();
+      targets.forEach(position -> checkGrant(position.getGroup()));
+      return targets;
+    }
     List<Integer> earlierGroups = listGroups();
     config = latest;
+    Map<Integer, Position> starts = collectLaterStarts();
     List<Integer> newGroups =
         listGroups().stream().filter(group -> !earlierGroups.contains(group)).toList();
-    if (newGroups.stream().anyMatch(group -> group < config.getOriginalGroupCount())) {
+    if (!starts.keySet().containsAll(newGroups)) {
       throw new IllegalArgumentException(
           "prefix %s now also selects the groups %s, which the cursor lacks; open a new stream"
               .formatted(Names.quote(prefix), newGroups));
     }
     newGroups.forEach(this::checkGrant);
-    return newGroups.stream().map(Position::createStart).toList();
+    return newGroups.stream().map(starts::get).toList();
+  }
+
+  /** Returns, for each group that the selection has gained, a position from before that. */
+  private Map<Integer, Position> collectLaterStarts() {
+    Map<Integer, Position> starts = new HashMap<>();
+    for (ZoneMove move : listMoves()) {
+      starts.putIfAbsent(move.target(), MovedZoneStreams.getTargetStart(config, move));
+    }
+    for (int group : listOriginalGroups()) {
+      starts.remove(group);
+      if (group >= config.getOriginalGroupCount()) {
+        starts.put(group, Position.createStart(group));
+      }
+    }
+    return starts;
+  }
+
+  private List<ZoneMove> listMoves() {
+    return MovedZoneStreams.listMoves(config.getShardMap(), prefix).stream()
+        .filter(move -> config.isGranted(coordinator, move.getTerminal()))
+        .toList();
+  }
+
+  /** A former owner stays in the list, because its blocks have the zone's earlier effects. */
+  private List<Integer> listGroups() {
+    return Stream.concat(listOriginalGroups().stream(), listMoves().stream().map(ZoneMove::target))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private void checkGrant(int group) {
@@ -76,8 +141,9 @@ final class WatchedGroups {
     }
   }
 
-  /** Returns the groups that can hold a name with {@code prefix} in a granted terminal. */
-  private List<Integer> listGroups() {
+  /** Returns the first groups of the names with {@code prefix} in the granted terminals. */
+  private List<Integer> listOriginalGroups() {
+    ShardMap original = config.getShardMap().truncateTo(0);
     List<String> terminals =
         config.terminals().keySet().stream()
             .filter(name -> name.startsWith(prefix) || prefix.startsWith(name + "/"))
@@ -88,13 +154,13 @@ final class WatchedGroups {
     Set<Integer> groups = new TreeSet<>();
     terminals.stream()
         .filter(name -> config.isGranted(coordinator, name))
-        .forEach(name -> groups.addAll(config.getShardMap().listGroups(name)));
+        .forEach(name -> groups.addAll(original.listGroups(name)));
     if (groups.isEmpty()) {
       throw Problem.fromCode(
           "PERMISSION_DENIED",
           coordinator + " has no grant for a terminal with prefix " + Names.quote(prefix));
     }
     boolean hasWholeZone = prefix.indexOf('/') != prefix.lastIndexOf('/');
-    return hasWholeZone ? List.of(config.getGroup(prefix)) : List.copyOf(groups);
+    return hasWholeZone ? List.of(original.getGroup(prefix)) : List.copyOf(groups);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.json.Json;
@@ -36,6 +37,16 @@ final class StatusJson {
             .put("cluster_id", Digests.formatHex(config.clusterId()))
             .put("protocol_version", config.getProtocolVersion().getNumber())
             .put("time_ms", System.currentTimeMillis());
+    ZoneMove move = config.getShardMap().findOpenMove();
+    if (move == null) {
+      json.putNull("zone_move");
+    } else {
+      json.putObject("zone_move")
+          .put("id", move.id())
+          .put("zone", move.selector())
+          .put("source_group", move.source())
+          .put("target_group", move.target());
+    }
     ArrayNode groups = json.putArray("groups");
     ArrayNode alarms = json.putArray("alarms");
     forks.listForks().forEach(fork -> alarms.add(fork.formatAlarm()));

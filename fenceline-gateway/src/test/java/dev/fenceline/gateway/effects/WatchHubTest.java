@@ -14,6 +14,8 @@ import dev.fenceline.client.delivery.DeliveryHandler;
 import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
+import dev.fenceline.client.delivery.ZoneRecordPage;
 import dev.fenceline.gateway.http.HttpServer;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Router;
@@ -69,6 +71,16 @@ class WatchHubTest {
 
   private record Block(Position getPosition, List<DeliveredBranch> listBranches)
       implements DeliveredBlock {
+    @Override
+    public List<ZoneRecordPage> listZoneRecords() {
+      return List.of();
+    }
+
+    @Override
+    public List<ZoneMoveEvent> listZoneMoves() {
+      return List.of();
+    }
+
     @Override
     public long getSequence() {
       return getPosition.getSequence();
@@ -178,7 +190,10 @@ class WatchHubTest {
         request ->
             hub.openWatch(
                 Cursor.parseCursor(
-                    request.parseQuery().getText("cursor", "start"), List.of(0), 1, _ -> false),
+                    request.parseQuery().getText("cursor", "start"),
+                    List.of(0),
+                    Map.of(),
+                    _ -> false),
                 new EffectFilter("", null),
                 List::of));
     server =

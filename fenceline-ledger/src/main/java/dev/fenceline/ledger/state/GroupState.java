@@ -23,6 +23,7 @@ import dev.fenceline.protocol.wire.LedgerStatusOrBuilder;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -121,16 +122,27 @@ public final class GroupState implements AutoCloseable {
     }
     LedgerEntry.Builder completed = entry.toBuilder().clearBranchIdPrefixes().clearRefusals();
     var refusedCommands = new CommandPacker();
-    List<ByteString> results = listAppliedResults(entry);
+    List<ByteString> results = new ArrayList<>(entry.getResultsList());
+    entry.getBlocksList().forEach(block -> results.addAll(block.getResultsList()));
     List<Applied> branches = new ArrayList<>(PREFETCHED_BRANCH_COUNT);
-    for (int index = entry.getRepeatedBranchCount(); index < results.size(); index++) {
-      branches.add(StreamBlock.parseResult(results.get(index)).getApplied());
-      if (branches.size() == PREFETCHED_BRANCH_COUNT || index == results.size() - 1) {
-        resources.prefetchBranches(branches);
-        branches.forEach(applied -> applyBranch(applied, completed, refusedCommands));
-        branches.clear();
+    int repeatedCount = entry.getRepeatedBranchCount();
+    for (ByteString result : results) {
+      Result.KindCase kind = StreamBlock.getKind(result);
+      if (kind == Result.KindCase.APPLIED && repeatedCount-- <= 0) {
+        branches.add(StreamBlock.parseResult(result).getApplied());
+      }
+      if (kind == Result.KindCase.ZONE_MOVE || branches.size() == PREFETCHED_BRANCH_COUNT) {
+        applyBranches(branches, completed, refusedCommands);
+      }
+      if (kind == Result.KindCase.ZONE_MOVE) {
+        ZoneImports.applyStatus(
+            StreamBlock.parseResult(result).getZoneMove(),
+            status.getZoneImportBuilder(),
+            resources,
+            this::addViolation);
       }
     }
+    applyBranches(branches, completed, refusedCommands);
     advancePosition(entry);
     return completed.setPackedRefusals(refusedCommands.encodeCommands()).build();
   }
@@ -330,6 +342,21 @@ public final class GroupState implements AutoCloseable {
     recoveries.onDeliveryApplied(entry);
   }
 
+  private void addViolation(String message) {
+    status.setViolationCount(status.getViolationCount() + 1);
+    if (status.getViolationsCount() < MAX_VIOLATION_MESSAGES) {
+      status.addViolations(message);
+    }
+  }
+
+  /** Empties {@code branches}. */
+  private void applyBranches(
+      List<Applied> branches, LedgerEntry.Builder entry, CommandPacker refusedCommands) {
+    resources.prefetchBranches(branches);
+    branches.forEach(applied -> applyBranch(applied, entry, refusedCommands));
+    branches.clear();
+  }
+
   private void applyBranch(
       Applied applied, LedgerEntry.Builder entry, CommandPacker refusedCommands) {
     entry.addBranchIdPrefixes(LedgerClient.getPrefix(applied.getBranchId()));
@@ -337,10 +364,7 @@ public final class GroupState implements AutoCloseable {
         new ResourceTable.Observer() {
           @Override
           public void onViolation(String message) {
-            status.setViolationCount(status.getViolationCount() + 1);
-            if (status.getViolationsCount() < MAX_VIOLATION_MESSAGES) {
-              status.addViolations(message);
-            }
+            addViolation(message);
           }
 
           @Override

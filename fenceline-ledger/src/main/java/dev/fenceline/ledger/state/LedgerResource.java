@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.state;
 
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.BlockedWindow;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -20,11 +21,17 @@ public final class LedgerResource {
   /** Set in a stored version if blocked windows follow it, which needs protocol version 4. */
   private static final long HAS_BLOCKED_WINDOWS = Long.MIN_VALUE;
 
+  /** Set in a stored version if {@link #importNumber} follows it. */
+  private static final long HAS_IMPORT_NUMBER = 1L << 62;
+
   private final String name;
   private final int index;
   final LeaseCalendar calendar;
   long version;
   long balance;
+
+  /** The last import of a zone that has named the resource, or 0. */
+  int importNumber;
 
   /** Immutable, so that a copy shares it. Ordered by start and then by end. */
   private List<BlockedWindow> blockedWindows = List.of();
@@ -116,6 +123,25 @@ public final class LedgerResource {
     return isChanged;
   }
 
+  void clearBlockedWindows() {
+    blockedWindows = List.of();
+  }
+
+  /** Removes the leases that overlap {@code [from, to)}. */
+  void removeLeases(long from, long to) {
+    for (List<LeaseRecord> leases = calendar.listLeases(from, to, Limits.MAX_PAGE_SIZE);
+        !leases.isEmpty();
+        leases = calendar.listLeases(from, to, Limits.MAX_PAGE_SIZE)) {
+      for (LeaseRecord lease : leases) {
+        byte[] holder = lease.getHolderBytes().toByteArray();
+        if (!calendar.removeLease(lease.getStart(), holder, 0, holder.length)) {
+          throw new IllegalStateException(
+              "cannot remove the listed lease at start=" + lease.getStart());
+        }
+      }
+    }
+  }
+
   /** Remembers the words that identify a short zone and name, so that a look-up reads no array. */
   void setNameWords(EffectCursor cursor) {
     byte[] part = cursor.getPart();
@@ -159,6 +185,7 @@ public final class LedgerResource {
     copy.calendar.copyFrom(calendar);
     copy.version = version;
     copy.balance = balance;
+    copy.importNumber = importNumber;
     copy.blockedWindows = blockedWindows;
     copy.setLastCommit(lastCommit);
     return copy;
@@ -173,7 +200,13 @@ public final class LedgerResource {
 
   /** Writes everything but the name, the index and the calendar. */
   void writeHeader(DataOutput output) throws IOException {
-    output.writeLong(blockedWindows.isEmpty() ? version : version | HAS_BLOCKED_WINDOWS);
+    output.writeLong(
+        version
+            | (blockedWindows.isEmpty() ? 0 : HAS_BLOCKED_WINDOWS)
+            | (importNumber == 0 ? 0 : HAS_IMPORT_NUMBER));
+    if (importNumber != 0) {
+      output.writeInt(importNumber);
+    }
     if (!blockedWindows.isEmpty()) {
       output.writeShort(blockedWindows.size());
       for (BlockedWindow window : blockedWindows) {
@@ -190,9 +223,12 @@ public final class LedgerResource {
 
   void readHeader(DataInput input) throws IOException {
     long storedVersion = input.readLong();
-    version = storedVersion & ~HAS_BLOCKED_WINDOWS;
+    version = storedVersion & ~(HAS_BLOCKED_WINDOWS | HAS_IMPORT_NUMBER);
+    importNumber = (storedVersion & HAS_IMPORT_NUMBER) == 0 ? 0 : input.readInt();
     List<BlockedWindow> windows = new ArrayList<>();
-    for (int count = storedVersion == version ? 0 : input.readUnsignedShort(); count > 0; count--) {
+    for (int count = (storedVersion & HAS_BLOCKED_WINDOWS) == 0 ? 0 : input.readUnsignedShort();
+        count > 0;
+        count--) {
       windows.add(
           BlockedWindow.newBuilder().setStart(input.readLong()).setEnd(input.readLong()).build());
     }

@@ -1,6 +1,7 @@
 package dev.fenceline.ledger.state;
 
 import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.delivery.ZoneRecordPage;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.EffectCursor;
@@ -100,6 +101,34 @@ public final class ResourceTable {
                 .formatted(Names.quote(state.resource()), lease.start()));
       }
     }
+  }
+
+  /** The first record of each import replaces what an earlier copy has left of the resource. */
+  void importResource(ZoneRecordPage.ResourceRecord imported, int importNumber) {
+    LedgerResource resource = resources.openResource(imported.resource());
+    if (resource.importNumber != importNumber) {
+      resource.importNumber = importNumber;
+      resource.removeLeases(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+    resource.version = imported.version();
+    resource.balance = imported.balance();
+    resource.clearBlockedWindows();
+    imported
+        .blockedWindows()
+        .forEach(window -> resource.setBlocked(window.start(), window.end(), true));
+    for (ZoneRecordPage.LeaseChange change : imported.leaseChanges()) {
+      ResourceState.Lease lease = change.lease();
+      if (change.isDeleted()) {
+        resource.calendar.listLeases(lease.start(), lease.start() + 1, 1).stream()
+            .filter(stored -> stored.getStart() == lease.start())
+            .forEach(stored -> resource.removeLeases(stored.getStart(), stored.getEnd()));
+      } else {
+        byte[] holder = lease.holder().getBytes(StandardCharsets.UTF_8);
+        resource.removeLeases(lease.start(), lease.end());
+        resource.calendar.addLease(lease.start(), lease.end(), holder, 0, holder.length);
+      }
+    }
+    resources.evictResources(this::removeRecentResource);
   }
 
   private LedgerResource openResource(EffectCursor cursor) {

@@ -3,6 +3,7 @@ package dev.fenceline.protocol.config;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -257,6 +258,23 @@ public record ClusterConfig(
   /** See {@link ShardMap#getGroup}. */
   public int getGroup(String zoneOrResource) {
     return getShardMap().getGroup(zoneOrResource);
+  }
+
+  /**
+   * Lists the groups that can have held a name at a commit timestamp: one, or the source and then
+   * the target of an open move. A seal's timestamp separates the commits of the two.
+   */
+  public List<Integer> listOwnersAt(String zoneOrResource, long commitTimestamp) {
+    ShardMap shardMap = getShardMap();
+    for (ZoneMove move : shardMap.listMoves(zoneOrResource)) {
+      ZoneSeal seal = log.findZoneSeal(move.id());
+      if (move.state() == ZoneMove.State.OPEN) {
+        return List.of(move.source(), move.target());
+      } else if (seal != null && commitTimestamp <= seal.getTimestamp()) {
+        return List.of(move.source());
+      }
+    }
+    return List.of(shardMap.getGroup(zoneOrResource));
   }
 
   /** Returns whether {@code principal} is granted at least one terminal of {@code group}. */

@@ -27,6 +27,10 @@ public final class Membership {
     listeners.add(listener);
   }
 
+  public void removeListener(Consumer<ClusterConfig> listener) {
+    listeners.remove(listener);
+  }
+
   /**
    * Adopts an untrusted change. Throws {@link ConfigException} unless it is known, or valid and
    * next.

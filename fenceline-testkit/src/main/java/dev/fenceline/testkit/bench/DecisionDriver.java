@@ -131,7 +131,7 @@ final class DecisionDriver implements DecisionListener {
     run.writeCall(
         () ->
             new Call.Launch(
-                span, id.toKey(), convertBranches(_ -> false), Calls.formatError(failure)));
+                span, id.toKey(), convertBranches(_ -> false, null), Calls.formatError(failure)));
     return span;
   }
 
@@ -160,7 +160,7 @@ final class DecisionDriver implements DecisionListener {
                   span,
                   id.toKey(),
                   launchStartNanos,
-                  convertBranches(result::canHaveCommitted),
+                  convertBranches(result::canHaveCommitted, outcome),
                   result));
     } else {
       run.writeCall(() -> new Call.Abort(span, id.toKey(), result));
@@ -182,7 +182,12 @@ final class DecisionDriver implements DecisionListener {
     }
     if (outcome instanceof Outcome.Committed committed) {
       run.deliveries()
-          .addCommit(plan, committed.branchId(), hasExpectation ? listGroups(true) : groups);
+          .addCommit(
+              plan,
+              committed.branchId(),
+              hasExpectation
+                  ? listGroups(true).stream().filter(groups::contains).toList()
+                  : groups);
     } else if (!(outcome instanceof Outcome.Certified)) {
       run.deliveries().addFailure(plan);
     }
@@ -206,19 +211,27 @@ final class DecisionDriver implements DecisionListener {
         : decision.getBranch(decision.getBranchIds().get(winnerIndex)).effects();
   }
 
-  /** A compact history has the effects only of the branches that match {@code canCommit}. */
-  private List<Call.Branch> convertBranches(Predicate<ByteString> canCommit) {
+  /**
+   * A compact history has the effects only of the branches that match {@code canCommit}. The winner
+   * has its certified id, which a zone move can change.
+   */
+  private List<Call.Branch> convertBranches(
+      Predicate<ByteString> canCommit, @Nullable Outcome outcome) {
     Decision launched = decision;
     if (launched == null) {
       return List.of();
     }
     List<Call.Branch> converted = new ArrayList<>();
-    for (BranchId branchId : launched.getBranchIds()) {
+    for (BranchId launchedId : launched.getBranchIds()) {
+      BranchId branchId =
+          outcome instanceof Outcome.Committed winner && converted.size() == winnerIndex
+              ? winner.branchId()
+              : launchedId;
       List<Effect> effects = List.of();
       if (!plan.branches().isEmpty()) {
         effects = plan.branches().get(converted.size()).effects();
       } else if (canCommit.test(branchId.bytes())) {
-        effects = launched.getBranch(branchId).effects();
+        effects = launched.getBranch(launchedId).effects();
       }
       converted.add(new Call.Branch(branchId.bytes(), effects));
     }

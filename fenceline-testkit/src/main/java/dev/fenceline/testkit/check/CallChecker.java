@@ -9,6 +9,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.RetentionPolicy;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.effect.Effect;
@@ -50,6 +51,7 @@ final class CallChecker {
   }
 
   private final ClusterConfig config;
+  private final List<ShardMap> shardMaps;
   private final HistoryIndex index;
   private final CheckReport report;
   private final int signatureInterval;
@@ -58,6 +60,7 @@ final class CallChecker {
 
   CallChecker(ClusterConfig config, HistoryIndex index, CheckReport report, int signatureInterval) {
     this.config = config;
+    this.shardMaps = config.getShardMap().listVersions();
     this.index = index;
     this.report = report;
     this.signatureInterval = signatureInterval;
@@ -108,7 +111,7 @@ final class CallChecker {
     int client = origin.getClient(commit);
     synchronized (decision) {
       decision.addCommitCall(
-          client, origin.createInstant(commit.launchStartNanos()), start, commit.branches());
+          client, origin.createInstant(commit.launchStartNanos()), start, addRoutedIds(commit));
     }
     for (Call.Branch branch : commit.branches()) {
       if (!branch.effects().isEmpty()
@@ -121,11 +124,41 @@ final class CallChecker {
 
   /** The id binds the effects that the planner asked for to the parts that the groups applied. */
   private void checkBranchId(DecisionRecord decision, Call.Branch branch) {
+    branch
+        .effects()
+        .forEach(effect -> getGroupOf(effect.resource()).addChangedResource(effect.resource()));
+    if (shardMaps.stream()
+        .noneMatch(
+            shardMap -> computeBranchId(decision.key, branch, shardMap).equals(branch.id()))) {
+      report.addViolation(
+          Promise.P3,
+          "%s: branch_id=%s is not the id of the effects that the call asked for"
+              .formatted(decision, Digests.formatHex(branch.id())));
+    }
+  }
+
+  /** A call without an outcome cannot know under which version of the map a branch commits. */
+  private List<Call.Branch> addRoutedIds(Call.Commit commit) {
+    if (shardMaps.size() == 1 || commit.outcome().status() != Call.Status.UNKNOWN) {
+      return commit.branches();
+    }
+    List<Call.Branch> branches = new ArrayList<>(commit.branches());
+    for (Call.Branch branch : commit.branches()) {
+      for (ShardMap shardMap : branch.effects().isEmpty() ? List.<ShardMap>of() : shardMaps) {
+        branches.add(
+            new Call.Branch(
+                computeBranchId(commit.decision(), branch, shardMap), branch.effects()));
+      }
+    }
+    return branches;
+  }
+
+  private ByteString computeBranchId(DecisionKey decision, Call.Branch branch, ShardMap shardMap) {
     Map<Integer, List<Effect>> parts = new TreeMap<>();
     for (Effect effect : branch.effects()) {
-      int group = config.getGroup(effect.resource());
-      parts.computeIfAbsent(group, _ -> new ArrayList<>()).add(effect);
-      index.getGroup(group).addChangedResource(effect.resource());
+      parts
+          .computeIfAbsent(shardMap.getGroup(effect.resource()), _ -> new ArrayList<>())
+          .add(effect);
     }
     Candidate.Builder candidate = Candidate.newBuilder();
     parts.forEach(
@@ -135,12 +168,7 @@ final class CallChecker {
           candidate.addPartsBuilder().setGroup(group).setDigest(digest);
           index.getGroup(group).addRepairDigest(digest, computeRepairDigest(effects, digest));
         });
-    if (!Digests.computeBranchId(decision.key, candidate.build()).equals(branch.id())) {
-      report.addViolation(
-          Promise.P3,
-          "%s: branch_id=%s is not the id of the effects that the call asked for"
-              .formatted(decision, Digests.formatHex(branch.id())));
-    }
+    return Digests.computeBranchId(decision, candidate.build());
   }
 
   /** A repair has the effects of its part without the commands. */
@@ -284,6 +312,6 @@ final class CallChecker {
   }
 
   private GroupHistory getGroupOf(String resource) {
-    return index.getGroup(config.getGroup(resource));
+    return index.getHistoryOf(resource);
   }
 }

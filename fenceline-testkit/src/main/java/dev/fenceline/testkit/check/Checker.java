@@ -3,7 +3,9 @@ package dev.fenceline.testkit.check;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.DecisionOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -63,6 +65,12 @@ public final class Checker {
       CheckOptions options,
       Consumer<String> progress)
       throws IOException, InterruptedException {
+    ZoneMove open = config.getShardMap().findOpenMove();
+    if (open != null) {
+      throw new IOException(
+          "the move of %s has not ended; complete or cancel it with `fenceline zone move`"
+              .formatted(open.selector()));
+    }
     var context =
         new CheckContext(config, options, new HistoryIndex(config), cluster, new CheckReport());
     long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
@@ -73,11 +81,13 @@ public final class Checker {
                 String.format(
                     Locale.ROOT, "%.1f s: %s", (System.nanoTime() - startNanos) / 1e9, text));
     loadHistories(context, historyFiles);
+    var movedZones = new MovedZoneCheck(context);
     Map<Integer, GroupCheck> groups = new TreeMap<>();
     for (int group = 0; group < config.groupCount(); group++) {
       if (context.index().getGroup(group).isTouched
+          || movedZones.involvesGroup(group)
           || options.isOwner(group, config.groupCount())) {
-        groups.put(group, new GroupCheck(context, group));
+        groups.put(group, new GroupCheck(context, group, movedZones));
       }
     }
     reportProgress.accept(
@@ -86,7 +96,9 @@ public final class Checker {
     cluster.awaitSettled(groups.keySet());
     reportProgress.accept("replaying the streams");
     try {
+      Map<DecisionRecord, DecisionOutcome> movedAnswers = movedZones.readSamples();
       Tasks.runAll(groups.values(), getStreamThreadCount(options), GroupCheck::checkGroup);
+      movedZones.checkZones(movedAnswers, groups.values());
       reportProgress.accept("comparing the groups");
       AtomicityCheck.checkAtomicity(context, groups);
     } catch (IOException exception) {

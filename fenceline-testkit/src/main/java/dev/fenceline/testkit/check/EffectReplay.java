@@ -27,16 +27,11 @@ final class EffectReplay {
 
   private final List<VersionExpectation> expectations = new ArrayList<>();
 
-  EffectReplay(
-      HistoryIndex index,
-      int group,
-      CheckReport report,
-      boolean hasAllHistories,
-      boolean isPrefixMissing) {
-    this.index = index;
-    this.history = index.getGroup(group);
-    this.report = report;
-    this.hasAllHistories = hasAllHistories;
+  EffectReplay(CheckContext context, GroupHistory history, boolean isPrefixMissing) {
+    this.index = context.index();
+    this.history = history;
+    this.report = context.report();
+    this.hasAllHistories = context.options().shardCount() == 1 && index.isComplete();
     this.isPrefixMissing = isPrefixMissing;
     this.resources = new ResourceTable(isPrefixMissing);
   }
@@ -89,7 +84,8 @@ final class EffectReplay {
     CommitPosition commit = new CommitPosition(applied.getCommitTimestamp(), applied.getDecision());
     for (EffectCursor cursor = new EffectCursor(applied.getPart().toByteArray());
         cursor.advance(); ) {
-      if (cursor.getOperation() == EffectCursor.EXPECT_VERSION) {
+      if (cursor.getOperation() == EffectCursor.EXPECT_VERSION
+          && index.hasMoved(cursor.getResource()) == history.equals(index.getMovedZones())) {
         expectations.add(
             new VersionExpectation(cursor.getResource(), cursor.getFirstOperand(), commit));
       }

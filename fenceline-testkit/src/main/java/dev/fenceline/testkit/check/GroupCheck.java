@@ -2,25 +2,15 @@ package dev.fenceline.testkit.check;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.protocol.Limits;
-import dev.fenceline.protocol.Names;
-import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.ledger.state.LedgerResource;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionOutcome;
-import dev.fenceline.protocol.wire.HistoryAnswer;
-import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.OutcomeKind;
-import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.ResourceAnswer;
-import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.protocol.wire.Verdict;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks one group's stream, reads and deliveries against the histories. One thread at a time. */
 final class GroupCheck {
-  private static final int SAMPLED_DECISION_COUNT = 16;
-  private static final int SAMPLED_RECORD_COUNT = 20;
 
   private final CheckContext context;
   private final int group;
@@ -38,6 +26,8 @@ final class GroupCheck {
   private final GroupParts parts;
   private final OutcomeLog outcomes;
   private final RepairCheck repairs;
+  private final @Nullable MovedZoneCheck movedZones;
+  private boolean isDelivered;
   private final LongArrayList receiptFingerprints = new LongArrayList();
   private long firstSequence = 1;
   private long lastSequence;
@@ -48,7 +38,8 @@ final class GroupCheck {
 
   private @Nullable DeliveryCheck deliveries;
 
-  GroupCheck(CheckContext context, int group) {
+  GroupCheck(CheckContext context, int group, MovedZoneCheck movedZones) {
+    this.movedZones = movedZones.involvesGroup(group) ? movedZones : null;
     this.context = context;
     this.group = group;
     this.history = context.index().getGroup(group);
@@ -57,13 +48,18 @@ final class GroupCheck {
     this.repairs = new RepairCheck(group, history, parts, context.report());
   }
 
+  int getGroup() {
+    return group;
+  }
+
   GroupParts getParts() {
     return parts;
   }
 
   void checkGroup() throws IOException, InterruptedException {
-    readSampledResources();
-    Map<DecisionRecord, DecisionOutcome> answers = readSampledOutcomes();
+    var samples = new SampleReader(context, history);
+    samples.readResources();
+    Map<DecisionRecord, DecisionOutcome> answers = samples.readOutcomes();
     replay = createReplay();
     boolean isOwner = context.options().isOwner(group, context.config().groupCount());
     deliveries =
@@ -136,6 +132,14 @@ final class GroupCheck {
 
   private void addVerdict(Verdict verdict) {
     if (verdict.hasOutcome()
+        && movedZones != null
+        && context.index().hasMoved(verdict.getDecision().getHome())) {
+      movedZones.addOutcome(verdict, lastSequence);
+      if (verdict.hasRecordingGroup() && verdict.getRecordingGroup() != group) {
+        return;
+      }
+    }
+    if (verdict.hasOutcome()
         && outcomes.addOutcome(verdict, head, firstSequence)
         && verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
       parts.addCommit(verdict.getDecision(), verdict.getOutcome());
@@ -147,7 +151,7 @@ final class GroupCheck {
     Applied applied = StreamBlock.parseResult(result).getApplied();
     parts.addApplied(applied);
     if (replay != null) {
-      replay.replayBranch(applied);
+      replay.replayBranch(movedZones == null ? applied : movedZones.takeMovedEffects(applied));
     }
     if (deliveries != null) {
       deliveries.addApplied(lastSequence, result);
@@ -155,60 +159,7 @@ final class GroupCheck {
   }
 
   private EffectReplay createReplay() {
-    boolean hasAllHistories = context.options().shardCount() == 1 && context.index().isComplete();
-    return new EffectReplay(
-        context.index(), group, context.report(), hasAllHistories, firstSequence > 1);
-  }
-
-  /** Adds reads of the replicas' current state, which the replay checks like those of a history. */
-  private void readSampledResources() throws IOException, InterruptedException {
-    HistoryInstant now = HistoryInstant.AFTER_HISTORIES;
-    for (String resource : history.sampledResources) {
-      ResourceQuery resourceQuery = createResourceQuery(resource);
-      ResourceAnswer state =
-          context
-              .cluster()
-              .runQuery(group, Query.newBuilder().setResource(resourceQuery).build())
-              .getResource();
-      history.addResourceRead(resourceQuery, state, now, now);
-      HistoryQuery historyQuery =
-          HistoryQuery.newBuilder()
-              .setResource(resource)
-              .setFromVersion(Math.max(1, state.getVersion() - SAMPLED_RECORD_COUNT / 2))
-              .setLimit(SAMPLED_RECORD_COUNT)
-              .build();
-      HistoryAnswer records =
-          context
-              .cluster()
-              .runQuery(group, Query.newBuilder().setHistory(historyQuery).build())
-              .getHistory();
-      if (!history.addHistoryRead(historyQuery, records, now, now)) {
-        context
-            .report()
-            .addViolation(
-                Promise.P4, "the history of resource=" + Names.quote(resource) + " has a gap");
-      }
-    }
-  }
-
-  /** Reads outcomes of every age among those that the group must still know. */
-  private Map<DecisionRecord, DecisionOutcome> readSampledOutcomes()
-      throws IOException, InterruptedException {
-    long minRetainedUntil =
-        Instant.now().getEpochSecond() + context.config().getSetting(Setting.RETENTION_SECONDS) / 2;
-    List<DecisionRecord> retained =
-        history.decisions.stream()
-            .filter(decision -> decision.retainedUntil > minRetainedUntil)
-            .toList();
-    Map<DecisionRecord, DecisionOutcome> answers = new LinkedHashMap<>();
-    int stride = Math.ceilDiv(retained.size(), SAMPLED_DECISION_COUNT);
-    for (int index = retained.size() - 1; index >= 0; index -= stride) {
-      DecisionRecord decision = retained.get(index);
-      Answer answer =
-          context.cluster().runQuery(group, Query.newBuilder().setOutcome(decision.key).build());
-      answers.put(decision, answer.getOutcome().getOutcome());
-    }
-    return answers;
+    return new EffectReplay(context, history, firstSequence > 1);
   }
 
   private void checkReceipts() {
@@ -240,21 +191,21 @@ final class GroupCheck {
 
   private void checkDeliveries(DeliveryCheck check, EffectReplay effects)
       throws IOException, InterruptedException {
-    if (check.awaitDelivery(head, context.options().settleTimeout())) {
+    isDelivered = check.awaitDelivery(head, context.options().settleTimeout());
+    if (isDelivered) {
       check.compareRecord(firstSequence, lastSequence);
-      for (String resource : history.sampledResources) {
-        check.compareResource(effects.getResource(resource), createResourceQuery(resource));
-      }
+      compareDeliveredResources(
+          history.sampledResources.stream().map(effects::getResource).toList());
     }
   }
 
-  private static ResourceQuery createResourceQuery(String resource) {
-    return ResourceQuery.newBuilder()
-        .setResource(resource)
-        .setFrom(Long.MIN_VALUE)
-        .setTo(Long.MAX_VALUE)
-        .setLeaseLimit(Limits.MAX_PAGE_SIZE)
-        .build();
+  /** Compares replayed resources with the external service's, if that has this group's blocks. */
+  void compareDeliveredResources(List<LedgerResource> resources)
+      throws IOException, InterruptedException {
+    var check = new DeliveryCheck(group, context.cluster(), context.report());
+    for (LedgerResource resource : isDelivered ? resources : List.<LedgerResource>of()) {
+      check.compareResource(resource, SampleReader.createResourceQuery(resource.getName()));
+    }
   }
 
   private static Map<Integer, PartSet.Digest> computeDigests(Map<Integer, PartSet> sets) {

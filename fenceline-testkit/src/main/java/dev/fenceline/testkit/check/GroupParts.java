@@ -71,7 +71,7 @@ final class GroupParts {
     if (known == null || !containsAll(known.awaitedEffects(), covered)) {
       known =
           new IncompletePart(
-              config.getGroup(result.getDecision().getHome()), timestamp, listChanges(part));
+              getHomeGroup(result.getDecision(), timestamp), timestamp, listChanges(part));
       applied
           .computeIfAbsent(known.homeGroup(), _ -> new PartSet())
           .addPart(fingerprint, timestamp);
@@ -86,11 +86,15 @@ final class GroupParts {
   void addRepaired(DecisionKey decision, DecisionOutcome outcome, ByteString partDigest) {
     long timestamp = outcome.getCommitTimestamp();
     applied
-        .computeIfAbsent(config.getGroup(decision.getHome()), _ -> new PartSet())
+        .computeIfAbsent(getHomeGroup(decision, timestamp), _ -> new PartSet())
         .addPart(
             Fingerprints.computePartFingerprint(
                 decision, outcome.getBranchId(), timestamp, partDigest),
             timestamp);
+  }
+
+  private int getHomeGroup(DecisionKey decision, long commitTimestamp) {
+    return config.listOwnersAt(decision.getHome(), commitTimestamp).getFirst();
   }
 
   private static boolean containsAll(BitSet set, BitSet subset) {

@@ -17,6 +17,7 @@ final class HistoryIndex {
   private final ClusterConfig config;
   private final Map<DecisionKey, DecisionRecord> decisions = new ConcurrentHashMap<>();
   private final List<GroupHistory> groups;
+  private final GroupHistory movedZones = new GroupHistory();
   private final Set<String> runIds = ConcurrentHashMap.newKeySet();
   private final LongAccumulator lastCallEndMicros = new LongAccumulator(Math::max, 0);
   private volatile boolean isComplete = true;
@@ -30,12 +31,26 @@ final class HistoryIndex {
     return groups.get(group);
   }
 
+  /** Returns the decisions and reads of the zones that have been in several groups. */
+  GroupHistory getMovedZones() {
+    return movedZones;
+  }
+
+  boolean hasMoved(String zoneOrResource) {
+    return !config.log().listZoneMoves().isEmpty()
+        && config.getShardMap().listOwners(zoneOrResource).size() > 1;
+  }
+
+  GroupHistory getHistoryOf(String zoneOrResource) {
+    return hasMoved(zoneOrResource) ? movedZones : getGroup(config.getGroup(zoneOrResource));
+  }
+
   DecisionRecord getOrCreateDecision(DecisionKey key) {
     return decisions.computeIfAbsent(
         key,
         _ -> {
           DecisionRecord decision = new DecisionRecord(key);
-          getGroup(config.getGroup(key.getHome())).addDecision(decision);
+          getHistoryOf(key.getHome()).addDecision(decision);
           return decision;
         });
   }

@@ -43,11 +43,7 @@ final class OutcomeLog {
     DecisionKey key = verdict.getDecision();
     DecisionOutcome outcome = verdict.getOutcome();
     long fingerprint = Fingerprints.computeFingerprint(outcome);
-    long known = outcomes.putIfAbsent(Fingerprints.computeFingerprint(key), fingerprint);
-    if (known != 0) {
-      if (known != fingerprint) {
-        addViolation(Promise.P1, key, "has a second outcome at sequence=" + sequence);
-      }
+    if (!compareOutcome(verdict, sequence)) {
       return false;
     }
     // A suspended group imports outcomes, which keep the sequence of their lost block.
@@ -73,6 +69,18 @@ final class OutcomeLog {
     }
     compareWithHistory(key, outcome, receipt, fingerprint, outcomes.size() - 1);
     return isRecorded;
+  }
+
+  /** Returns whether this is the first verdict of its decision. A later one must repeat it. */
+  boolean compareOutcome(Verdict verdict, long sequence) {
+    long fingerprint = Fingerprints.computeFingerprint(verdict.getOutcome());
+    long known =
+        outcomes.putIfAbsent(Fingerprints.computeFingerprint(verdict.getDecision()), fingerprint);
+    if (known != 0 && known != fingerprint) {
+      addViolation(
+          Promise.P1, verdict.getDecision(), "has a second outcome at sequence=" + sequence);
+    }
+    return known == 0;
   }
 
   /** Compares a replica group's answer to an outcome query with its stream. */

@@ -6,6 +6,7 @@ import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
 import dev.fenceline.client.internal.group.ZoneMoveCall;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Environment;
@@ -32,11 +33,14 @@ public final class Operations implements ClusterOperations {
   private final Environment environment;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
+  private final ZoneRouter router;
 
   private final Principal principal;
   private final AtomicLong unmatchedAnswerBytes = new AtomicLong();
 
-  public Operations(Environment environment, Dispatcher dispatcher, GroupSessions sessions) {
+  public Operations(
+      Environment environment, Dispatcher dispatcher, GroupSessions sessions, ZoneRouter router) {
+    this.router = router;
     this.environment = environment;
     this.dispatcher = dispatcher;
     this.sessions = sessions;
@@ -98,6 +102,11 @@ public final class Operations implements ClusterOperations {
   @Override
   public CompletableFuture<QueryResult> runQuery(int group, Query query) {
     return dispatcher.startCall(createRead(group, query, /* hasDefaultTimeout= */ true));
+  }
+
+  @Override
+  public CompletableFuture<QueryResult> runQueryAtOwner(String zoneOrResource, Query query) {
+    return router.runRouted(shardMap -> runQuery(shardMap.getGroup(zoneOrResource), query));
   }
 
   CompletableFuture<QueryResult> runQuery(int group, Query query, Duration timeout) {

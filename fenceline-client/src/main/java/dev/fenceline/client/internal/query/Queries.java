@@ -260,8 +260,8 @@ public final class Queries {
 
   private CompletableFuture<ClusterOperations.QueryResult> runAtOwner(
       String zoneOrResource, Query query) {
-    return router.runRouted(
-        shardMap -> operations.runQuery(encoder.routeRead(zoneOrResource, shardMap), query));
+    encoder.routeRead(zoneOrResource);
+    return operations.runQueryAtOwner(zoneOrResource, query);
   }
 
   private static Outcome.Certified requireCertified(Outcome outcome) {
