@@ -75,7 +75,7 @@ final class ZoneImport {
   }
 
   private static boolean isValid(ZoneLease lease) {
-    return lease.getStart() < lease.getEnd() && lease.getHolder().size() <= Limits.MAX_TEXT_BYTES;
+    return lease.getStart() < lease.getEnd() && lease.getHolder().size() <= Limits.MAX_NAME_BYTES;
   }
 
   private void checkRecord(String name, boolean isWellFormed) {

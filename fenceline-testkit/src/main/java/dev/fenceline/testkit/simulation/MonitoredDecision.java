@@ -75,7 +75,7 @@ public final class MonitoredDecision {
                 launchStart,
                 monitor.recordStart()));
     List<BranchId> ranking = decision.getBranchIds();
-List<Branch> ranked = List.copyOf(branches);
+    List<Branch> ranked = List.copyOf(branches);
     return coordinator.checkResult(
         startCommit.apply(ranking).whenComplete((_, _) -> recordEnd.run()),
         outcome -> {

@@ -191,12 +191,18 @@ final class RestoreSimulation {
         cluster.getQueue().schedule(sampler.drawUniformNanos(durationNanos), group::createBackup);
       }
     }
+    // An interrupted zone move ends the workload early.
+    var workloadEnd = new CompletableFuture<Void>();
     if (sampler.drawPercent(zones == null ? 70 : 20)) {
       cluster
           .getQueue()
           .schedule(
               sampler.drawPercent(30) ? 0 : sampler.drawUniformNanos(durationNanos),
-              cluster.getConsumer()::kill);
+              () -> {
+                if (!workloadEnd.isDone()) {
+                  cluster.getConsumer().kill();
+                }
+              });
     }
     SimulatedNetwork.FrameFilter filter = drawGroupIsolation(durationNanos);
     cluster.getNetwork().addFilter(filter);
@@ -205,6 +211,7 @@ final class RestoreSimulation {
     } else {
       nextVictim = zones.moveZones(durationNanos);
     }
+    workloadEnd.complete(null);
     cluster.getNetwork().removeFilter(filter);
     repairFaults.run();
   }

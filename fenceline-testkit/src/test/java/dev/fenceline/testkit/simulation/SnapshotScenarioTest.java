@@ -369,9 +369,10 @@ final class SnapshotScenarioTest {
   void endsWatchAfterRestore(boolean keepsPosition, @TempDir Path directory) {
     startCluster(ClusterPlan.createDefault(1));
     RandomSampler sampler = new RandomSampler(new SplittableRandom(1));
-    var oracle = new RestoreOracle(cluster.getConfig(), cluster.getMonitor().getViolations());
+    var oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
     cluster.getMonitor().setRestoreOracle(oracle);
-    var restoreWorkload = new RestoreWorkload(cluster, sampler, oracle, _ -> {});
+    var restoreWorkload =
+        new RestoreWorkload(cluster, sampler, oracle, /* movesZones= */ false, _ -> {});
     var membership = new MembershipOperator(cluster);
     var operator = new RecoveryOperator(cluster, oracle, restoreWorkload, membership, _ -> {});
     RestoreSimulation.declareLedgerShard(cluster, membership);

@@ -137,7 +137,9 @@ public final class ClientMonitor {
     violations.check(
         switch (outcome) {
           case Outcome.Committed committed ->
-              committed.branchIndex().equals(OptionalInt.of(findRank(ranking, branches, committed)));
+              committed
+                  .branchIndex()
+                  .equals(OptionalInt.of(findRank(ranking, branches, committed)));
           case Outcome.Conflict conflict -> findRank(ranking, branches, conflict.winner()) < 0;
           default -> true;
         },
@@ -151,7 +153,9 @@ public final class ClientMonitor {
   private int findRank(List<BranchId> ranking, List<Branch> branches, Outcome.Committed winner) {
     for (int index = 0; index < ranking.size(); index++) {
       if (ranking.get(index).equals(winner.branchId())
-          || state.listMovedBranchIds(winner.decision().toKey(), branches.get(index).effects()).contains(winner.branchId().bytes())) {
+          || state
+              .listMovedBranchIds(winner.decision().toKey(), branches.get(index).effects())
+              .contains(winner.branchId().bytes())) {
         return index;
       }
     }

@@ -1,7 +1,5 @@
 package dev.fenceline.testkit.simulation.invariant;
 
-import java.util.stream.Collectors;
-import dev.fenceline.protocol.restore.Restores;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.TimeWindow;
@@ -15,6 +13,7 @@ import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Candidate;
@@ -44,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Follows every group's committed blocks, and checks each result against the reference model. */
@@ -183,8 +183,14 @@ public final class CommittedState {
       ShardMap routing = shardMap.truncateTo(version);
       Candidate.Builder branch = Candidate.newBuilder();
       effects.stream()
-          .collect(Collectors.groupingBy(effect -> routing.getGroup(effect.resource()), TreeMap::new, Collectors.toList()))
-          .forEach((group, part) -> branch.addParts(Restores.describePart(group, ByteString.copyFrom(PartCodec.encodePart(part)))));
+          .collect(
+              Collectors.groupingBy(
+                  effect -> routing.getGroup(effect.resource()), TreeMap::new, Collectors.toList()))
+          .forEach(
+              (group, part) ->
+                  branch.addParts(
+                      Restores.describePart(
+                          group, ByteString.copyFrom(PartCodec.encodePart(part)))));
       ids.add(Digests.computeBranchId(decision, branch.build()));
     }
     return ids;
