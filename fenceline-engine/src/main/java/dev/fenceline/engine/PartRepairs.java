@@ -108,7 +108,10 @@ final class PartRepairs {
     state.clock.observeTimestamp(missing.getOutcome().getCommitTimestamp());
     RowKey decisionId = DecisionIndex.createDecisionId(missing.getDecision());
     DecisionRow row = state.decisions.getRow(decisionId);
-    if (missing.hasRepair()
+    if (missing.getMovedSelectorsCount() > 0 && !state.decisions.isPruned(missing.getDecision())) {
+      state.decisions.putRow(
+          decisionId, row.toBuilder().setIsPartMoved(true).build().toByteArray());
+    } else if (missing.hasRepair()
         && !row.getIsPartMissing()
         && !state.decisions.isPruned(missing.getDecision())) {
       state.decisions.putRow(

@@ -396,6 +396,11 @@ final class Queries {
       throws RefusalException {
     DecisionRow row = readDecision(decision);
     if (row.getIsPartMissing() && row.getAppliedLocationsCount() == 0) {
+      if (row.getIsPartMoved()) {
+        // A compensation skips a part that is lost entirely, but another group has effects of this
+        // one.
+        return AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true).build();
+      }
       PartRepairs.Repair repair = PartRepairs.findRepair(state, decision);
       if (repair != null) {
         return AppliedEffectsAnswer.newBuilder()

@@ -65,7 +65,7 @@ class ZoneMoveTest {
         IntStream.range(0, 6).mapToObj(index -> BERTH + "-".repeat(index)).toList();
     String holder = "h".repeat(128);
     for (String resource : resources) {
-      for (int batch = 0; batch < 2; batch++) {
+      for (int batch = 0; batch < 3; batch++) {
         cluster.commitEffects(
             IntStream.range(batch * 200, batch * 200 + 200)
                 .mapToObj(

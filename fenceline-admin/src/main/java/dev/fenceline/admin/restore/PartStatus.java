@@ -7,8 +7,7 @@ import dev.fenceline.protocol.wire.MissingPart;
 /**
  * What has become of one part that a restore has lost.
  *
- * @param detail the group's refusal if {@code state} is {@code INFEASIBLE}, the zones if it is
- *     {@code MOVED}, and otherwise empty
+ * @param detail the group's refusal if {@code state} is {@code INFEASIBLE}, and otherwise empty
  */
 public record PartStatus(int group, MissingPart missing, State state, String detail) {
   /** In every state but {@code REPAIRED} and {@code MOVED}, the part's effects are absent. */
@@ -21,7 +20,8 @@ public record PartStatus(int group, MissingPart missing, State state, String det
     COMPENSATED("the compensation leaves nothing to repair"),
     INFEASIBLE("its repair is infeasible: "),
     NO_HISTORY("no history has supplied them for `fenceline group repair`"),
-    MOVED("it gets no repair, since a later zone move has copied any of them in "),
+    MOVED(
+        "it gets no repair; commit only its other effects under a new decision, since a zone move has copied those in "),
     NO_REPAIR(
         "it gets no repair; check the histories of its resources before you commit them under a new decision");
 
@@ -34,6 +34,9 @@ public record PartStatus(int group, MissingPart missing, State state, String det
 
   /** Returns the state of a part whose repair has not been tried. */
   static State predictState(MissingPart missing) {
+    if (missing.getMovedSelectorsCount() > 0) {
+      return State.MOVED;
+    }
     if (!missing.hasRepair()) {
       return State.NO_REPAIR;
     }
@@ -52,7 +55,7 @@ public record PartStatus(int group, MissingPart missing, State state, String det
         + group
         + ", and "
         + state.description
-        + detail;
+        + (state == State.MOVED ? String.join(" and ", missing.getMovedSelectorsList()) : detail);
   }
 
   /** Returns one line for a terminal. */

@@ -1,5 +1,9 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AttemptSettlement;
@@ -9,9 +13,11 @@ import dev.fenceline.protocol.wire.GroupPlan;
 import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.RecoveryPlan;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -141,8 +147,10 @@ final class RecoveryPlanner {
     if (suspended == null) {
       return missing;
     }
+    List<String> movedSelectors = listMovedSelectors(decision, missing.getOutcome(), group);
     if (planned != null && isSameOutcome(planned.missing().getOutcome(), outcome)) {
       // The earlier plan applies again as it was, unless the chain already has all that it did.
+      missing.addAllMovedSelectors(planned.missing().getMovedSelectorsList());
       if (planned.missing().hasRepair()) {
         missing.setRepair(planned.missing().getRepair());
       }
@@ -150,6 +158,8 @@ final class RecoveryPlanner {
           && !planned.missing().getIsInfeasible()) {
         missing.setPart(planned.missing().getPart());
       }
+    } else if (!state.getIsPartMissing() && !movedSelectors.isEmpty()) {
+      missing.addAllMovedSelectors(movedSelectors);
     } else if (!state.getIsPartMissing()
         && suspended.allowsRepairs()
         && outcome.getCommitTimestamp() > suspended.keptTimestamp()
@@ -163,6 +173,29 @@ final class RecoveryPlanner {
     return isCompensated(decision) || RepairIds.isRepair(decision.key)
         ? missing.clearPart()
         : missing;
+  }
+
+  /**
+   * Lists the zones that have left {@code group} after the commit, and may have had its effects.
+   */
+  private List<String> listMovedSelectors(
+      ScannedDecision decision, DecisionOutcome outcome, int group) {
+    Optional<List<Effect>> effects =
+        Restores.findPart(outcome, group)
+            .map(part -> decision.suppliedParts.get(part.getDigest()))
+            .map(part -> PartCodec.decodePart(part.toByteArray()));
+    MembershipLog log = scan.config().log();
+    Set<String> selectors = new TreeSet<>();
+    for (ZoneMove move : log.listZoneMoves()) {
+      ZoneSeal seal = move.source() == group ? log.findZoneSeal(move.id()) : null;
+      if (seal != null
+          && outcome.getCommitTimestamp() <= seal.getTimestamp()
+          && (effects.isEmpty()
+              || effects.get().stream().map(Effect::resource).anyMatch(move::matchesName))) {
+        selectors.add(move.selector());
+      }
+    }
+    return List.copyOf(selectors);
   }
 
   private boolean isCompensated(ScannedDecision decision) {

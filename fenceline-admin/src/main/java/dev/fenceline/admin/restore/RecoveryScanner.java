@@ -347,7 +347,7 @@ final class RecoveryScanner {
         (group, chain) -> {
           boolean isLost =
               group == getHomeGroup(verdict.getDecision())
-                  ? chain.isOutcomeLost(outcome)
+                  ? !verdict.hasRecordingGroup() && chain.isOutcomeLost(outcome)
                   : mayHaveLostPart(group, verdict.getDecision(), outcome);
           if (isLost && !source.equals(RecoverySource.ofGroup(group))) {
             sources.report.addOutcome(group, source, verdict);

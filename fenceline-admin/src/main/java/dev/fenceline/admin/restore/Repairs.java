@@ -2,9 +2,6 @@ package dev.fenceline.admin.restore;
 
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
-import dev.fenceline.protocol.config.ZoneMove;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
@@ -18,7 +15,6 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.WinnerPart;
-import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -92,19 +88,13 @@ final class Repairs {
       // The status of the original covers a lost repair.
       if (state.getIsPartMissing()
           && !(RepairIds.isRepair(missing.getDecision()) && state.hasRepair())) {
-        String movedZones =
-            state.getRepairOutcome() == OutcomeKind.COMMITTED ? "" : describeMovedZones(missing);
         statuses.add(
             new PartStatus(
                 head.getGroup(),
                 missing,
-                movedZones.isEmpty()
-                    ? getState(
-                        missing,
-                        state.getRepairOutcome(),
-                        compensated.contains(missing.getDecision()))
-                    : PartStatus.State.MOVED,
-                movedZones));
+                getState(
+                    missing, state.getRepairOutcome(), compensated.contains(missing.getDecision())),
+                ""));
       }
     }
     return statuses;
@@ -168,28 +158,6 @@ final class Repairs {
           PartStatus.State.INFEASIBLE,
           RecoverySession.requireRefusal(exception, FencelineException.Code.INVALID_ARGUMENT));
     }
-  }
-
-  /** Names the zones that have left this group after the commit, and may have had its effects. */
-  private String describeMovedZones(MissingPart missing) {
-    List<Effect> effects =
-        missing.getPart().isEmpty()
-            ? List.of()
-            : PartCodec.decodePart(missing.getPart().toByteArray());
-    List<String> zones = new ArrayList<>();
-    for (ZoneMove move : session.getLog().listZoneMoves()) {
-      ZoneSeal seal =
-          move.source() == head.getGroup() ? session.getLog().findZoneSeal(move.id()) : null;
-      if (seal != null
-          && missing.getOutcome().getCommitTimestamp() <= seal.getTimestamp()
-          && (effects.isEmpty()
-              || effects.stream().anyMatch(effect -> move.matchesName(effect.resource())))) {
-        zones.add(move.selector());
-      }
-    }
-    return zones.isEmpty()
-        ? ""
-        : String.join(" and ", zones) + "; commit only those in other zones under a new decision";
   }
 
   private static PartStatus.State getState(

@@ -170,12 +170,19 @@ public final class EvidenceVerifier {
     Receipt secondReceipt = secondCertified.receipt();
     long firstBound = getRecordingBound(outcomes.getFirst(), certified);
     long secondBound = getRecordingBound(outcomes.getSecond(), secondCertified);
-    if (exemption.isSeparated(secondReceipt, firstReceipt, firstBound)
-        || exemption.isSeparated(firstReceipt, secondReceipt, secondBound)
-        || exemption.isSeparatedByOmittedRestore(
-            secondReceipt, firstReceipt, firstBound, keptReceipts)
-        || exemption.isSeparatedByOmittedRestore(
-            firstReceipt, secondReceipt, secondBound, keptReceipts)) {
+    boolean involvesMove =
+        firstReceipt.getGroup() != secondReceipt.getGroup()
+            || first.hasRecordingGroup()
+            || second.hasRecordingGroup();
+    if (involvesMove
+        ? isLostInLog(outcomes.getFirst(), certified)
+            || isLostInLog(outcomes.getSecond(), secondCertified)
+        : exemption.isSeparated(secondReceipt, firstReceipt, firstBound)
+            || exemption.isSeparated(firstReceipt, secondReceipt, secondBound)
+            || exemption.isSeparatedByOmittedRestore(
+                secondReceipt, firstReceipt, firstBound, keptReceipts)
+            || exemption.isSeparatedByOmittedRestore(
+                firstReceipt, secondReceipt, secondBound, keptReceipts)) {
       throw new NoConflictException(
           "an accepted restore discarded the block that recorded one of the two outcomes");
     }
@@ -188,6 +195,26 @@ public final class EvidenceVerifier {
                 Names.quote(decision.getName())),
         findDoubleSigners(outcomes.getFirst().getProof(), outcomes.getSecond().getProof()),
         evidence);
+  }
+
+  /**
+   * After a zone move, no receipt need declare the restores of the group that has recorded an
+   * outcome. The membership log has them, up to the move with which the later certificate verifies.
+   */
+  private boolean isLostInLog(Certificate certificate, CertifiedResult certified) {
+    Verdict verdict = certified.result().getVerdict();
+    DecisionOutcome outcome = verdict.getOutcome();
+    boolean isCopied = verdict.hasRecordingGroup();
+    long bound =
+        isCopied && outcome.getIsVoted()
+            ? Long.MAX_VALUE
+            : getRecordingBound(certificate, certified);
+    return verifier
+        .getConfig()
+        .log()
+        .listRestores(isCopied ? verdict.getRecordingGroup() : certified.receipt().getGroup())
+        .stream()
+        .anyMatch(restore -> Restores.isLost(restore, outcome.getEpoch(), bound));
   }
 
   /**

@@ -18,13 +18,15 @@ import java.util.List;
  */
 public record Fork(int group, String description, List<Integer> doubleSigners, Evidence evidence) {
   /**
-   * Returns false if an outcome rests on participants' votes. The cause may then be in a
-   * participant, and {@code group} is only the decision's home.
+   * Returns false if an outcome rests on participants' votes, or if two homes of a moved zone
+   * disagree. The cause may then be in another group, and {@code group} is only a home.
    */
   public boolean identifiesGroup() {
     ConflictingOutcomes outcomes = evidence.getOutcomes();
     return outcomes.getFirst().getFormatVersion() != VoteCertificates.FORMAT_VERSION
-        && outcomes.getSecond().getFormatVersion() != VoteCertificates.FORMAT_VERSION;
+        && outcomes.getSecond().getFormatVersion() != VoteCertificates.FORMAT_VERSION
+        && (!evidence.hasOutcomes()
+            || listVoteReceipts().stream().allMatch(receipt -> receipt.getGroup() == group));
   }
 
   /** Lists the receipts of both outcomes' votes. Their groups are the suspects of the conflict. */

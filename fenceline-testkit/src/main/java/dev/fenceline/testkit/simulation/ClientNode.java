@@ -207,7 +207,9 @@ public final class ClientNode extends Node {
       violations.check(
           refusal.isRetryable()
               || isFaulty()
-              || (refusal.getCode() == FencelineException.Code.SNAPSHOT_EXPIRED && mayPrune())
+              || (refusal.getCode() == FencelineException.Code.SNAPSHOT_EXPIRED
+                  && (mayPrune()
+                      || !cluster.getMembership().getConfig().log().listZoneMoves().isEmpty()))
               || (refusal.getCode() == FencelineException.Code.DATE_OUT_OF_RETENTION && mayPrune()),
           Violations.Invariant.CLIENT_OUTCOME,
           "a valid call of %s failed with %s",

@@ -139,6 +139,10 @@ public final class Compensator {
   /** A part that a restore has lost entirely has left nothing to reverse. */
   private static List<Reversal> createReversals(BranchParts parts) {
     parts.checkAnswered();
+    if (parts.unrecordedGroups.stream().anyMatch(parts.lostGroups::contains)) {
+      // A restore has lost the record of effects that a zone move has copied to another group.
+      parts.checkApplied();
+    }
     if (!parts.unrecordedGroups.isEmpty()) {
       throw createMissingRecordFailure(parts.unrecordedGroups.first());
     }

@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -13,6 +16,9 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.ZoneDecision;
+import dev.fenceline.protocol.wire.ZonePage;
+import dev.fenceline.protocol.wire.ZoneRecords;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -80,12 +86,35 @@ final class ChainContents {
   private void addResult(Result result) {
     Verdict verdict = result.getVerdict();
     if (verdict.hasOutcome()) {
-      OutcomeId outcome = OutcomeId.fromOutcome(verdict.getOutcome());
-      verdicts.put(verdict.getDecision(), outcome);
-      addOutcome(verdict.getDecision(), outcome);
+      addVerdict(verdict.getDecision(), verdict.getOutcome());
     } else if (result.hasApplied()) {
       addApplied(result.getApplied());
+    } else if (shardMap.moves().stream()
+        .anyMatch(
+            move ->
+                move.id() == result.getZoneMove().getMoveId()
+                    && move.state() == ZoneMove.State.COMPLETED)) {
+      addImportedOutcomes(result.getZoneMove().getImportedPage());
     }
+  }
+
+  private void addImportedOutcomes(ZonePage page) {
+    for (ZoneDecision record :
+        KeySpace.parseRow(ZoneRecords.parser(), page.getRecords().toByteArray())
+            .getDecisionsList()) {
+      if (record.hasOriginal()) {
+        addVerdict(record.getDecision(), record.getOriginal().getOutcome());
+      }
+      if (record.hasCompensation()) {
+        addVerdict(
+            Restores.getCompensation(record.getDecision()), record.getCompensation().getOutcome());
+      }
+    }
+  }
+
+  private void addVerdict(DecisionKey decision, DecisionOutcome outcome) {
+    verdicts.put(decision, OutcomeId.fromOutcome(outcome));
+    addOutcome(decision, OutcomeId.fromOutcome(outcome));
   }
 
   private void addApplied(Applied applied) {
