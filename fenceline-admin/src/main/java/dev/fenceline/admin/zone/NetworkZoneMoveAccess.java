@@ -93,7 +93,7 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
 
   @Override
   public void synchronizeOutages(ZoneMove move) throws IOException {
-    // PENDING ledger.synchronizeOutages
+    awaitResult(ledger.synchronizeOutages(move));
   }
 
   private static <T> T awaitResult(CompletableFuture<T> future) throws IOException {

@@ -76,8 +76,8 @@ final class Acknowledger {
   }
 
   void onBlock(StreamBlock block) {
-    if (ZoneResults.listStatuses(block.results()).stream()
-        .anyMatch(status -> ZoneResults.decodeEvent(status).isPresent())) {
+    if (block.results().stream()
+        .anyMatch(result -> StreamBlock.getKind(result) == Result.KindCase.ZONE_MOVE)) {
       urgentSequence = block.receipt().getSequence();
     }
     for (ByteString result : block.results()) {

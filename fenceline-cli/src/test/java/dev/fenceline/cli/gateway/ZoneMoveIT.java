@@ -1,0 +1,238 @@
+package dev.fenceline.cli.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.cli.CommandResult;
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.HistoryPage;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.CommandState;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Moves a zone to an added group and back, under load. No process restarts. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ZoneMoveIT {
+  private static final String ZONE = "T01/quay-1";
+  private static final String ACCOUNT = ZONE + "/test-account";
+  private static final String CRANE = ZONE + "/test-crane";
+  private static final String OTHER_ACCOUNT = "T01/test-bank/account";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path root;
+
+  private FencelineClient client;
+  private GatewayCaller gateway;
+  private LedgerClient ledger;
+
+  @Test
+  void keepsEveryPromiseWhileAZoneMovesThereAndBack() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.initialize(root, 1, 1, 3, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+      cluster.start();
+      gateway = GatewayCaller.fromStatus(runCommand("cluster status --json").parseOutput());
+      try (FencelineClient planner = FencelineClient.open(root, 2);
+          var shards =
+              new LedgerClient(
+                  cluster.getDirectory(), Principal.OPERATOR, Duration.ofSeconds(30))) {
+        client = planner;
+        ledger = shards;
+        runCommand("group add").getOutput();
+        runCommand("cluster start").getOutput();
+        moveUnderLoad();
+      } finally {
+        runCommand("cluster stop").getOutput();
+      }
+    }
+  }
+
+  private void moveUnderLoad() throws Exception {
+    Outcome.Committed early = commitBranch("early");
+    Outcome.Committed reversed = commitBranch("reversed");
+    ledger.setOutage(CRANE, true, "broken").join();
+    Decision launched =
+        client.launch(client.createDecisionId(ZONE, "launched"), List.of(createBranch("launched")));
+    launched.awaitSpeculations().join();
+    ReadSnapshot snapshot = client.openReadSnapshot(ResourceSelection.ofPrefix(ZONE + "/")).join();
+    CompletableFuture<CommandResult> bench =
+        CompletableFuture.supplyAsync(
+            () ->
+                runCommand(
+                    "bench --profile hot-berth --rate 40 --hot-berth-rate 60 --seconds 30 --warmup-seconds 0 --think-ms 0:500 --timeout-ms 60000 --history %s --report %s"
+                        .formatted(root.resolve("history"), root.resolve("report.json"))));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                gateway
+                        .getJson("/v1/resources?limit=5&prefix=" + ZONE + "/")
+                        .get("resources")
+                        .size()
+                    == 5);
+
+    try (Stream<String> events = gateway.openStream("/v1/effects?prefix=" + ACCOUNT)) {
+      Iterator<String> lines = events.iterator();
+      String earlyCursor =
+          Stream.generate(lines::next)
+              .filter(line -> line.startsWith("id: "))
+              .findFirst()
+              .orElseThrow()
+              .substring("id: ".length());
+      commitBranch("before");
+      moveZone(1);
+
+      checkFirstOutcome(early);
+      Outcome.Committed late = (Outcome.Committed) launched.commit(launched.getBranchIds()).join();
+      assertThat(late.groups()).containsExactly(0, 1);
+      assertThat(launched.getBranch(late.branchId())).isEqualTo(createBranch("launched"));
+      assertThat(client.compensate(reversed.decision()).join().status())
+          .isEqualTo(Compensation.Status.REVERSED);
+      checkCommandState(early, CommandState.COMMAND_EXECUTED);
+      checkCommandState(late, CommandState.COMMAND_REFUSED);
+      ledger.setOutage(CRANE, false, "").join();
+      assertThat(snapshot.listResources().join().items())
+          .extracting(ResourceState::version)
+          .containsOnly(2L);
+
+      moveZone(0);
+      checkFirstOutcome(early);
+      checkFirstOutcome(late);
+      checkCommandState(late, CommandState.COMMAND_REFUSED);
+      checkCommandState(commitBranch("back"), CommandState.COMMAND_EXECUTED);
+      checkStream(lines);
+      for (String cursor : List.of(earlyCursor, snapshot.getCursor().toString())) {
+        try (Stream<String> resumed =
+            gateway.openStream("/v1/effects?prefix=" + ACCOUNT + "&cursor=" + cursor)) {
+          checkStream(resumed.iterator());
+        }
+      }
+    }
+    checkWatch(snapshot.getCursor());
+    checkHistory();
+    assertThat(client.readResource(CRANE).join().leases())
+        .extracting(ResourceState.Lease::holder)
+        .containsExactlyInAnyOrder("early", "before", "launched", "back");
+
+    bench.join().getOutput();
+    JsonNode report = Json.parseValue(Files.readAllBytes(root.resolve("report.json")));
+    assertThat(report.get("refused").asInt() + report.get("unknown").asInt()).isZero();
+    runCommand("check --history " + root.resolve("history")).getOutput();
+    runCommand("audit").getOutput();
+  }
+
+  private void moveZone(int target) {
+    runCommand("zone move " + ZONE + " --to " + target).getOutput();
+  }
+
+  /** The branch has one part in group 0, and two while the zone is in group 1. */
+  private static Branch createBranch(String name) {
+    long start = Math.floorMod(name.hashCode(), 1_000_000);
+    return Branch.of(
+        new Effect.PostLedgerLine(ACCOUNT, 1, 0, name),
+        new Effect.PostLedgerLine(OTHER_ACCOUNT, 1, 0, name),
+        new Effect.AcquireLease(CRANE, start, start + 1, name),
+        new Effect.ExternalCommand(CRANE, name));
+  }
+
+  private Outcome.Committed commitBranch(String name) {
+    return (Outcome.Committed)
+        client.commit(client.createDecisionId(ZONE, name), List.of(createBranch(name))).join();
+  }
+
+  private void checkFirstOutcome(Outcome.Committed first) throws Exception {
+    Outcome.Committed retry = commitBranch(first.decision().name());
+    assertThat(retry.isReplay()).isTrue();
+    assertThat(retry.branchIndex()).hasValue(0);
+    assertThat(retry.branchId()).isEqualTo(first.branchId());
+    assertThat(retry.commitTimestamp()).isEqualTo(first.commitTimestamp());
+    assertThat(client.abort(first.decision()).join()).isInstanceOf(Outcome.Committed.class);
+    assertThat(client.lookUpEffects(first.decision()).join().effects()).hasSize(4);
+    for (Outcome.Committed outcome : List.of(first, retry)) {
+      Path file =
+          Files.writeString(
+              root.resolve("certificate.json"),
+              CertificateJson.formatCertificate(outcome.certificate()).toString());
+      runCommand("certificate verify " + file).getOutput();
+    }
+  }
+
+  private void checkCommandState(Outcome.Committed commit, CommandState expected) {
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () ->
+                assertThat(
+                        ledger
+                            .readCommandState(
+                                CRANE, commit.decision().toKey(), commit.commitTimestamp())
+                            .join()
+                            .getState())
+                    .isEqualTo(expected));
+  }
+
+  private static void checkStream(Iterator<String> lines) {
+    assertThat(
+            Stream.generate(lines::next)
+                .filter(line -> line.contains(ACCOUNT))
+                .limit(4)
+                .map(line -> line.replaceAll(".*\"version\":([0-9]+).*", "$1")))
+        .containsExactly("3", "4", "5", "6");
+  }
+
+  private void checkWatch(SnapshotCursor cursor) {
+    List<Long> versions = new CopyOnWriteArrayList<>();
+    try (EffectConsumer consumer = EffectConsumer.open(root, Principal.ofCoordinator(2))) {
+      consumer.watchEffects(
+          cursor,
+          ACCOUNT,
+          (branches, _) ->
+              branches.forEach(
+                  branch -> branch.effects().forEach(effect -> versions.add(effect.version()))));
+      await().atMost(Duration.ofSeconds(30)).until(() -> versions.size() >= 4);
+    }
+    assertThat(versions).containsExactly(3L, 4L, 5L, 6L);
+  }
+
+  private void checkHistory() {
+    List<Long> versions = new ArrayList<>();
+    HistoryPage page;
+    do {
+      page = client.readHistory(ACCOUNT, versions.size() + 1L, 100).join();
+      page.entries().forEach(entry -> versions.add(entry.version()));
+    } while (page.hasMore());
+    assertThat(versions).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+  }
+
+  private CommandResult runCommand(String command) {
+    return CommandResult.runCommand((Object[]) (command + " --directory " + root).split(" "));
+  }
+}
