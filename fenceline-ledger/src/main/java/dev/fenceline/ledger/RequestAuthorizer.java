@@ -53,7 +53,10 @@ final class RequestAuthorizer {
 
   private static void checkResource(ClusterConfig config, LedgerRequest request, String resource) {
     Names.checkResource(resource);
-    if (config.getGroup(resource) != request.getGroup()) {
+    // A former owner answers for the commands that it has run, and a target takes outages early.
+    if (request.hasResource()
+        ? config.getGroup(resource) != request.getGroup()
+        : !config.getShardMap().mayCertify(resource, request.getGroup())) {
       throw new IllegalArgumentException(
           "resource %s is not in group=%d".formatted(Names.quote(resource), request.getGroup()));
     }

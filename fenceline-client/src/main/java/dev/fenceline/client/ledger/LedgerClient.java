@@ -161,10 +161,15 @@ public final class LedgerClient implements AutoCloseable {
   /** Reads the service's own leases and balance of a resource. */
   public CompletableFuture<ResourceAnswer> readResource(ResourceQuery query) {
     Names.checkResource(query.getResource());
-    return sendRequest(
-            getConfig().getGroup(query.getResource()),
-            LedgerRequest.newBuilder().setResource(query))
-        .thenApply(LedgerReply::getResource);
+    int group = getConfig().getGroup(query.getResource());
+    return sendRequest(group, LedgerRequest.newBuilder().setResource(query))
+        .thenApply(LedgerReply::getResource)
+        .exceptionallyCompose(
+            // A shard sends the end of a zone move before its refusal.
+            failure ->
+                getConfig().getGroup(query.getResource()) == group
+                    ? CompletableFuture.failedFuture(failure)
+                    : readResource(query));
   }
 
   /**
