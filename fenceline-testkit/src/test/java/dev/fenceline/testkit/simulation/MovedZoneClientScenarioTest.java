@@ -1,0 +1,256 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.Compensation;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.PageRequest;
+import dev.fenceline.client.ReadSnapshot;
+import dev.fenceline.client.ResourceSelection;
+import dev.fenceline.client.ResourceState;
+import dev.fenceline.client.SnapshotPage;
+import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.delivery.Watch;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.ZoneFreeze;
+import dev.fenceline.protocol.wire.ZoneMovePhase;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What clients do at each step of a move of zone 0 to group 1, whose operator stops at the seal.
+ */
+final class MovedZoneClientScenarioTest {
+  private static final String ZONE = ClusterPlan.getZone(0);
+  private static final String ACCOUNT = ZONE + "/account";
+
+  private final Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final MembershipOperator operator = new MembershipOperator(cluster);
+  private ZoneMoveStatus target = ZoneMoveStatus.getDefaultInstance();
+
+  /** The default monitor expects each resource in one group. */
+  @BeforeEach
+  void setOracle() {
+    cluster
+        .getMonitor()
+        .setRestoreOracle(
+            new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations()));
+    cluster.getConsumer().followRestores(_ -> {});
+  }
+
+  @Test
+  void refusesNothingDuringFreeze() {
+    commitLine("early");
+    Branch fallback = Scenario.createLease("fallback", 1);
+    Decision launched =
+        getClient(0)
+            .launch(
+                new DecisionId(ClusterPlan.getZone(1), Scenario.createId("").date(), "ranked"),
+                List.of(createLine("first"), fallback));
+    freezeZone(2_000);
+    CompletableFuture<Outcome> ranked = launched.commit(launched.getBranchIds());
+    List<CompletableFuture<Outcome>> commits =
+        IntStream.range(0, 300).mapToObj(index -> startLine("paused-" + index)).toList();
+    CompletableFuture<Outcome> abort = getClient(1).abort(Scenario.createId("aborted"));
+    cluster.runFor(Duration.ofMillis(500));
+    assertThat(commits).noneMatch(CompletableFuture::isDone);
+    assertThat(List.of(ranked, abort)).noneMatch(CompletableFuture::isDone);
+
+    sealZone();
+    assertThat(scenario.awaitCommit(ranked).branchIndex()).hasValue(0);
+    assertThat(commits)
+        .allSatisfy(commit -> assertThat(scenario.awaitCommit(commit).groups()).containsExactly(1));
+    assertThat(scenario.awaitResult(abort)).isInstanceOf(Outcome.Aborted.class);
+    assertThat(scenario.awaitResult(getClient(2).readResource(ACCOUNT)).balance()).isEqualTo(302);
+  }
+
+  @Test
+  void commitsInTheSourceAfterTheFreezeExpires() {
+    commitLine("early");
+    freezeZone(300);
+    assertThat(commitLine("paused").groups()).containsExactly(0);
+  }
+
+  @Test
+  void returnsOwnWinnerAfterMove() {
+    Branch winner = Scenario.createLease("vessel", 0, 1);
+    Outcome.Committed first = scenario.awaitCommit(scenario.startCommit(0, "call", winner));
+    freezeZone(2_000);
+    sealZone();
+
+    Outcome.Committed retry =
+        scenario.awaitCommit(scenario.startCommit(1, "call", createLine("other"), winner));
+    assertThat(retry.branchId()).isEqualTo(first.branchId());
+    assertThat(retry.branchIndex()).hasValue(1);
+    assertThat(scenario.awaitResult(scenario.startCommit(1, "call", createLine("other"))))
+        .isInstanceOf(Outcome.Conflict.class);
+  }
+
+  @Test
+  void compensatesAcrossMove() {
+    scenario.awaitCommit(scenario.startCommit(0, "call", Scenario.createLease("vessel", 0, 1)));
+    freezeZone(2_000);
+    CompletableFuture<Compensation> compensation =
+        getClient(1).compensate(Scenario.createId("call"));
+    cluster.runFor(Duration.ofMillis(200));
+    sealZone();
+
+    assertThat(scenario.awaitResult(compensation).status()).isEqualTo(Compensation.Status.REVERSED);
+    assertThat(scenario.readHolders(2, 0)).isEmpty();
+    assertThat(scenario.readHolders(2, 1)).isEmpty();
+  }
+
+  @Test
+  void resumesSnapshotsOfBothVersionsOnAnotherClient() {
+    commitLine("early");
+    scenario.awaitCommit(scenario.startCommit(0, "call", Scenario.createLease("vessel", 0, 1)));
+    ResourceSelection selection = ResourceSelection.ofPrefix("T01/");
+    var request = new PageRequest(1, Optional.empty());
+    ReadSnapshot before = scenario.awaitResult(getClient(0).openReadSnapshot(selection));
+    freezeZone(2_000);
+    sealZone();
+    ReadSnapshot after = scenario.awaitResult(getClient(1).openReadSnapshot(selection));
+    commitLine("late");
+
+    for (ReadSnapshot snapshot : List.of(before, after)) {
+      SnapshotPage<ResourceState> first =
+          scenario.awaitResult(snapshot.listResources(TimeWindow.ALL, request));
+      String token = first.nextPageToken().orElseThrow();
+      SnapshotPage<ResourceState> rest =
+          scenario.awaitResult(
+              getClient(0)
+                  .resumeReadSnapshot(selection, token)
+                  .listResources(TimeWindow.ALL, PageRequest.FIRST.withToken(token)));
+      assertThat(Stream.of(first, rest).flatMap(page -> page.items().stream()))
+          .extracting(ResourceState::version)
+          .containsExactly(1L, 1L, 1L);
+    }
+  }
+
+  @Test
+  void holdsTheTargetsEffectsUntilTheWatchReachesTheSeal() {
+    commitLine("early");
+    SnapshotCursor cursor =
+        scenario
+            .awaitResult(getClient(0).openReadSnapshot(ResourceSelection.ofPrefix(ACCOUNT)))
+            .getCursor();
+    commitLine("before");
+    freezeZone(2_000);
+    sealZone();
+    commitLine("after");
+    for (int group = 0; group < 2; group++) {
+      cluster.getConsumer().getSubscription(group).cancel();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    Runnable resumeSource =
+        scenario.dropFrames((sender, _, frame) -> sender.isReplicaOf(0) && frame.hasStreamPage());
+    List<Long> versions = new ArrayList<>();
+    Watch watch =
+        cluster
+            .getConsumer()
+            .getEffects()
+            .watchEffects(
+                cursor,
+                ACCOUNT,
+                (branches, _) ->
+                    branches.forEach(
+                        branch -> versions.add(branch.effects().getFirst().version())));
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(watch.getTermination()).isNotDone();
+    assertThat(versions).isEmpty();
+    resumeSource.run();
+    cluster.runUntil(Scenario.TIMEOUT, "the watch has both versions", () -> versions.size() >= 2);
+    assertThat(versions).containsExactly(2L, 3L);
+    watch.cancel();
+    scenario.awaitResult(watch.getTermination());
+  }
+
+  private void freezeZone(int durationMs) {
+    Position head =
+        scenario.awaitResult(
+            cluster.getConsumer().getEffects().readCertifiedHead(1, Scenario.TIMEOUT));
+    operator.submitChange(
+        MembershipChange.newBuilder()
+            .setZoneMoveStart(
+                ZoneMoveStart.newBuilder()
+                    .setSelector(ZONE)
+                    .setTarget(1)
+                    .setTargetPosition(head.toString())));
+    cluster.runFor(Duration.ofSeconds(1));
+    submitStep(1, ZoneMoveRequest.newBuilder().setClear(true));
+    copyPages();
+    submitStep(
+        0,
+        ZoneMoveRequest.newBuilder().setFreeze(ZoneFreeze.newBuilder().setDurationMs(durationMs)));
+  }
+
+  private void sealZone() {
+    cluster.runFor(Duration.ofMillis(300));
+    copyPages();
+    assertThat(
+            submitStep(0, ZoneMoveRequest.newBuilder().setSealDigest(target.getDigest()))
+                .getPhase())
+        .isEqualTo(ZoneMovePhase.ZONE_SEALED);
+  }
+
+  private void copyPages() {
+    ZoneMoveStatus source;
+    do {
+      source =
+          submitStep(0, ZoneMoveRequest.newBuilder().setExportPageIndex(target.getPageCount()));
+      if (source.hasExportedPage()) {
+        target =
+            submitStep(1, ZoneMoveRequest.newBuilder().setImportPage(source.getExportedPage()));
+      }
+    } while (!source.getIsScanComplete() || target.getPageCount() < source.getPageCount());
+  }
+
+  private ZoneMoveStatus submitStep(int group, ZoneMoveRequest.Builder step) {
+    Certificate certificate =
+        scenario.awaitResult(
+            cluster
+                .getOperator()
+                .getClient()
+                .getOperations()
+                .submitZoneMoveStep(group, step.setMoveId(1).build()));
+    return VoteCertificates.parseAnyFormat(certificate).result().getZoneMove();
+  }
+
+  private FencelineClient getClient(int index) {
+    return cluster.getCoordinator(index).getClient();
+  }
+
+  private static Branch createLine(String memo) {
+    return Branch.of(new Effect.PostLedgerLine(ACCOUNT, 1, 0, memo));
+  }
+
+  private CompletableFuture<Outcome> startLine(String name) {
+    return getClient(0).commit(Scenario.createId(name), List.of(createLine(name)));
+  }
+
+  private Outcome.Committed commitLine(String name) {
+    return scenario.awaitCommit(startLine(name));
+  }
+}
