@@ -21,4 +21,5 @@ and a new group has none.
 
 Data directories are formatted before the change is signed. Formatting after it would let a repeated command recreate the directory of a replica that has voted.
 
-`zone list` reads a snapshot and the streams. Counters in the replicas would cost time in each commit, and a liar could falsify them.
+`zone list` counts commits in the streams. Counters in the replicas would cost time in each commit, and a liar could falsify them.
+Its sizes first came from a snapshot of all resources and leases. That expired on an overloaded cluster, just where the command is needed, so it now lists names and asks the stores for bytes.

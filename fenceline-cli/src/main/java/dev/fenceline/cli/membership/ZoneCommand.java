@@ -1,6 +1,5 @@
 package dev.fenceline.cli.membership;
 
-import dev.fenceline.cli.decision.ListZonesCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the commands for zones. */

@@ -69,7 +69,7 @@ class GroupAdditionIT {
         assertThat(gateway.getJson("/v1/resources").findValuesAsText("balance"))
             .containsExactly("2", "1");
         assertThat(runCommand("zone list --seconds 1").getOutput())
-            .containsPattern("T01/bank +0 +0.0 +1 +2 +0\\RT02/bank +1 +0.0 +1 +1 +0");
+            .containsPattern("T01/bank +0 +0.0 +1 +[0-9]+\\RT02/bank +1 +0.0 +1 +[0-9]+");
         await().until(() -> runCommand("cluster health").exitCode() == 0);
         await().until(() -> gateway.getJson("/v1/status").get("groups").size() == 2);
 

@@ -14,11 +14,16 @@ import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.SnapshotPage;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.Watch;
+import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.runtime.Endpoint;
+import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ZoneFreeze;
@@ -66,7 +71,8 @@ final class MovedZoneClientScenarioTest {
     Decision launched =
         getClient(0)
             .launch(
-                new DecisionId(ClusterPlan.getZone(1), Scenario.createId("").date(), "ranked"),
+                new DecisionId(
+                    ClusterPlan.getZone(1), Scenario.createId("ranked").date(), "ranked"),
                 List.of(createLine("first"), fallback));
     freezeZone(2_000);
     CompletableFuture<Outcome> ranked = launched.commit(launched.getBranchIds());
@@ -95,21 +101,21 @@ final class MovedZoneClientScenarioTest {
   @Test
   void returnsOwnWinnerAfterMove() {
     Branch winner = Scenario.createLease("vessel", 0, 1);
-    Outcome.Committed first = scenario.awaitCommit(scenario.startCommit(0, "call", winner));
+    Outcome.Committed first = scenario.awaitCommit(startCommit(0, "call", winner));
     freezeZone(2_000);
     sealZone();
 
     Outcome.Committed retry =
-        scenario.awaitCommit(scenario.startCommit(1, "call", createLine("other"), winner));
+        scenario.awaitCommit(startCommit(1, "call", createLine("other"), winner));
     assertThat(retry.branchId()).isEqualTo(first.branchId());
     assertThat(retry.branchIndex()).hasValue(1);
-    assertThat(scenario.awaitResult(scenario.startCommit(1, "call", createLine("other"))))
+    assertThat(scenario.awaitResult(startCommit(1, "call", createLine("other"))))
         .isInstanceOf(Outcome.Conflict.class);
   }
 
   @Test
   void compensatesAcrossMove() {
-    scenario.awaitCommit(scenario.startCommit(0, "call", Scenario.createLease("vessel", 0, 1)));
+    scenario.awaitCommit(startCommit(0, "call", Scenario.createLease("vessel", 0, 1)));
     freezeZone(2_000);
     CompletableFuture<Compensation> compensation =
         getClient(1).compensate(Scenario.createId("call"));
@@ -117,14 +123,16 @@ final class MovedZoneClientScenarioTest {
     sealZone();
 
     assertThat(scenario.awaitResult(compensation).status()).isEqualTo(Compensation.Status.REVERSED);
-    assertThat(scenario.readHolders(2, 0)).isEmpty();
-    assertThat(scenario.readHolders(2, 1)).isEmpty();
+    for (int group = 0; group < 2; group++) {
+      assertThat(scenario.awaitResult(getClient(2).readResource(Scenario.getBerth(group))).leases())
+          .isEmpty();
+    }
   }
 
   @Test
   void resumesSnapshotsOfBothVersionsOnAnotherClient() {
     commitLine("early");
-    scenario.awaitCommit(scenario.startCommit(0, "call", Scenario.createLease("vessel", 0, 1)));
+    scenario.awaitCommit(startCommit(0, "call", Scenario.createLease("vessel", 0, 1)));
     ResourceSelection selection = ResourceSelection.ofPrefix("T01/");
     var request = new PageRequest(1, Optional.empty());
     ReadSnapshot before = scenario.awaitResult(getClient(0).openReadSnapshot(selection));
@@ -159,24 +167,17 @@ final class MovedZoneClientScenarioTest {
     freezeZone(2_000);
     sealZone();
     commitLine("after");
-    for (int group = 0; group < 2; group++) {
-      cluster.getConsumer().getSubscription(group).cancel();
-    }
-    cluster.runFor(Duration.ofSeconds(1));
+    EffectConsumer reader = startReader();
 
     Runnable resumeSource =
         scenario.dropFrames((sender, _, frame) -> sender.isReplicaOf(0) && frame.hasStreamPage());
     List<Long> versions = new ArrayList<>();
     Watch watch =
-        cluster
-            .getConsumer()
-            .getEffects()
-            .watchEffects(
-                cursor,
-                ACCOUNT,
-                (branches, _) ->
-                    branches.forEach(
-                        branch -> versions.add(branch.effects().getFirst().version())));
+        reader.watchEffects(
+            cursor,
+            ACCOUNT,
+            (branches, _) ->
+                branches.forEach(branch -> versions.add(branch.effects().getFirst().version())));
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(watch.getTermination()).isNotDone();
     assertThat(versions).isEmpty();
@@ -236,6 +237,30 @@ final class MovedZoneClientScenarioTest {
                 .getOperations()
                 .submitZoneMoveStep(group, step.setMoveId(1).build()));
     return VoteCertificates.parseAnyFormat(certificate).result().getZoneMove();
+  }
+
+  private CompletableFuture<Outcome> startCommit(int coordinator, String name, Branch... branches) {
+    return getClient(coordinator).commit(Scenario.createId(name), List.of(branches));
+  }
+
+  /**
+   * Replaces coordinator 2 by a reader that, unlike the registered consumer, has acknowledged
+   * nothing.
+   */
+  private EffectConsumer startReader() {
+    cluster.getCoordinator(2).kill();
+    List<EffectConsumer> readers = new ArrayList<>();
+    new Node(cluster, Principal.ofCoordinator(2)) {
+      @Override
+      Endpoint createEndpoint(Environment environment) {
+        var reader =
+            new ConsumerEndpoint(
+                environment, _ -> environment.scheduler()::execute, _ -> {}, () -> {});
+        readers.add(reader);
+        return reader.getStreams();
+      }
+    }.start();
+    return readers.getFirst();
   }
 
   private FencelineClient getClient(int index) {
