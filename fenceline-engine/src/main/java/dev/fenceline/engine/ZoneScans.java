@@ -20,10 +20,11 @@ final class ZoneScans {
       return _ -> true;
     }
     ShardMap shardMap = state.ownership.getShardMap();
-    int completedCount = 0;
+    long version = Integer.toUnsignedLong(query.getShardMapVersion());
+int completedCount = 0;
     boolean hasLeft = false;
     for (ZoneMove move : shardMap.moves()) {
-      boolean isRouted = completedCount < query.getShardMapVersion();
+      boolean isRouted = completedCount < version;
       completedCount += move.state() == ZoneMove.State.COMPLETED ? 1 : 0;
       if ((move.source() != state.group && move.target() != state.group)
           || !overlapsSelection(move, query.getSelection())) {
@@ -42,7 +43,7 @@ final class ZoneScans {
         throw createExpiry(query, move);
       }
     }
-    ShardMap routing = shardMap.truncateTo(query.getShardMapVersion());
+    ShardMap routing = shardMap.truncateTo((int) Math.min(version, completedCount));
     return name -> routing.getGroup(name) == state.group;
   }
 

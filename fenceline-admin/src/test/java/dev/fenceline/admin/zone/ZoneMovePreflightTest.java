@@ -103,7 +103,7 @@ class ZoneMovePreflightTest {
   @Test
   void refusesPurgeWithoutBackup() {
     ClusterConfig config = createConfig();
-    ZoneMove move = new ZoneMove(1, "T01/a", 0, 2, ZoneMove.State.COMPLETED, "");
+    ZoneMove move = new ZoneMove(1, "T01/a", 0, 2, ZoneMove.State.COMPLETED);
     List<BackupManifest> unsuitable = List.of(createBackup(0, 99), createBackup(2, 50));
 
     assertThatThrownBy(() -> ZoneMovePreflight.checkBackups(config, move, 50, unsuitable))

@@ -132,7 +132,7 @@ final class ChainContents {
       // After a zone move, the effect can be in another chain than its reversal.
       violations.check(
           effectIds.contains(formatEffectId(delivered.effect(), /* isReversal= */ false))
-              || shardMap.listOwners(delivered.effect().resource()).size() > 1,
+              || !shardMap.listMoves(delivered.effect().resource()).isEmpty(),
           Invariant.ATOMICITY,
           "%s applied %s, which is not applied",
           decision,
