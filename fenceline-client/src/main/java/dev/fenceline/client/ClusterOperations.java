@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,15 @@ public interface ClusterOperations {
 
   /** Orders one step of a zone move, and returns the certificate of its {@code ZoneMoveStatus}. */
   CompletableFuture<Certificate> submitZoneMoveStep(int group, ZoneMoveRequest step);
+
+  /** Sends {@code steps} together. The group usually executes them in this order. */
+  default CompletableFuture<List<Certificate>> submitZoneMoveSteps(
+      int group, List<ZoneMoveRequest> steps) {
+    List<CompletableFuture<Certificate>> replies =
+        steps.stream().map(step -> submitZoneMoveStep(group, step)).toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> replies.stream().map(CompletableFuture::join).toList());
+  }
 
   /** Runs any query, with the guarantees of a read. */
   CompletableFuture<QueryResult> runQuery(int group, Query query);

@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -26,8 +27,6 @@ import java.util.Set;
  * its state is in the move's row.
  */
 final class ZoneExport {
-  /** A page is closed at the record that reaches this size. */
-  static final int PAGE_BYTES = 64 << 10;
 
   private static final int MAX_LEASES_PER_RECORD = 256;
 
@@ -162,7 +161,7 @@ final class ZoneExport {
   private void appendRecords(ZoneRecords.Builder records) {
     ZoneMoveRow.Builder row = state.zoneMoves.updateRow(move);
     row.setOpenPage(row.getOpenPage().concat(records.build().toByteString()));
-    if (row.getOpenPage().size() >= PAGE_BYTES) {
+    if (row.getOpenPage().size() >= Limits.ZONE_PAGE_BYTES) {
       closePage(row);
     }
   }

@@ -21,7 +21,7 @@ final class ZoneScans {
     }
     ShardMap shardMap = state.ownership.getShardMap();
     long version = Integer.toUnsignedLong(query.getShardMapVersion());
-int completedCount = 0;
+    int completedCount = 0;
     boolean hasLeft = false;
     for (ZoneMove move : shardMap.moves()) {
       boolean isRouted = completedCount < version;

@@ -432,7 +432,7 @@ class ZoneMoveTest {
         .isOne();
     assertThat(cluster.getGroup(0).readPage(createScan(0, 1)).getResourcesList()).isEmpty();
     assertThat(cluster.getGroup(0).readPage(createScan(0, -1)).getResourcesList()).isEmpty();
-assertThat(cluster.getGroup(1).readPage(createScan(1, 0)).getResourcesList()).isEmpty();
+    assertThat(cluster.getGroup(1).readPage(createScan(1, 0)).getResourcesList()).isEmpty();
     assertThat(
             cluster.getGroup(1).readPage(createScan(1, 1)).getResources(0).getState().getVersion())
         .isEqualTo(2);

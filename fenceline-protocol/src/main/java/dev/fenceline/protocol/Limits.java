@@ -47,6 +47,9 @@ public final class Limits {
   /** The listen backlog of a metrics port. Prometheus's own server has 3, and so drops a burst. */
   public static final int METRICS_BACKLOG = 512;
 
+  /** A page of a zone move is closed at the record that reaches this size. */
+  public static final int ZONE_PAGE_BYTES = 64 << 10;
+
   /** The longest freeze of a moving zone. */
   public static final int MAX_ZONE_FREEZE_MS = 10_000;
 

@@ -2,14 +2,17 @@ package dev.fenceline.admin.restore;
 
 import dev.fenceline.admin.zone.ZoneTransfer;
 import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Makes the restored groups agree with the others on who serves each zone. */
 final class ZoneRecovery {
@@ -97,10 +100,21 @@ final class ZoneRecovery {
 
   private ZoneTransfer createTransfer(ZoneMove move) {
     return new ZoneTransfer(
-        (group, step) -> {
+        (group, steps) -> {
           CertifiedChain chain = chains.get(group);
-          step.setRestartEpoch(chain == null ? 0 : chain.head.getRestore().getRestartEpoch());
-          return session.access.awaitResult(session.access.submitZoneMoveStep(group, step.build()));
+          long restartEpoch = chain == null ? 0 : chain.head.getRestore().getRestartEpoch();
+          List<CompletableFuture<Certificate>> replies =
+              steps.stream()
+                  .map(
+                      step ->
+                          session.access.submitZoneMoveStep(
+                              group, step.toBuilder().setRestartEpoch(restartEpoch).build()))
+                  .toList();
+          List<Certificate> certificates = new ArrayList<>();
+          for (CompletableFuture<Certificate> reply : replies) {
+            certificates.add(session.access.awaitResult(reply));
+          }
+          return certificates;
         },
         move);
   }

@@ -22,6 +22,7 @@ import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -77,8 +78,8 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
   }
 
   @Override
-  public Certificate submitStep(int group, ZoneMoveRequest step) throws IOException {
-    return awaitResult(client.getOperations().submitZoneMoveStep(group, step));
+  public List<Certificate> submitSteps(int group, List<ZoneMoveRequest> steps) throws IOException {
+    return awaitResult(client.getOperations().submitZoneMoveSteps(group, steps));
   }
 
   @Override

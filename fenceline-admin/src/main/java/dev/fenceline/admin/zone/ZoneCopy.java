@@ -1,11 +1,13 @@
 package dev.fenceline.admin.zone;
 
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ZoneMovePhase;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the pages of an open move until its source is sealed, and freezes the zone if it must. */
@@ -16,6 +18,9 @@ final class ZoneCopy {
   /** The zone serves for this many freeze timeouts after a freeze without a seal. */
   private static final int FREEZE_INTERVAL_MULTIPLE = 8;
 
+  /** Each page of a scan adds about 2 ms to a block of the source. */
+  private static final int MAX_EXTRA_SCANNED_PAGES = 3;
+
   private final ZoneMoveAccess access;
   private final ZoneTransfer transfer;
   private final ZoneMove move;
@@ -24,6 +29,7 @@ final class ZoneCopy {
   private ZoneMoveStatus source = ZoneMoveStatus.getDefaultInstance();
   private ZoneMoveStatus target = ZoneMoveStatus.getDefaultInstance();
   private long nextScanNanos;
+  private Duration roundDuration = Duration.ZERO;
   private long nextFreezeNanos;
   private long pauseStartNanos;
   private Duration pause = Duration.ZERO;
@@ -54,7 +60,7 @@ final class ZoneCopy {
       target = transfer.prepareTarget();
     }
     while (isOpen() && !isCaughtUp()) {
-      copyNextPage();
+      copyNextPages();
       listener.onProgress(source, "copying");
     }
     long startNanos = access.getNanos();
@@ -168,26 +174,39 @@ final class ZoneCopy {
 
   private void copyClosedPages() throws IOException {
     do {
-      copyNextPage();
+      copyNextPages();
     } while (isOpen() && !isCaughtUp());
   }
 
-  private void copyNextPage() throws IOException {
+  private void copyNextPages() throws IOException {
     long delayNanos = nextScanNanos - access.getNanos();
     if (delayNanos > 0 && !source.getIsScanComplete()) {
       access.sleep(Duration.ofNanos(delayNanos));
     }
     long startNanos = access.getNanos();
     long scannedByteCount = source.getScannedByteCount();
-    source = transfer.exportPage(target.getPageCount());
+    // The closed pages, and as many new ones as the rate allows in the time of one round.
+    double scannedPageCount =
+        source.getIsScanComplete()
+            ? 0
+            : roundDuration.toMillis() / 1e3 * options.bytesPerSecond() / Limits.ZONE_PAGE_BYTES;
+    long pageCount =
+        source.getPageCount()
+            - target.getPageCount()
+            + 1
+            + Math.min((long) scannedPageCount, MAX_EXTRA_SCANNED_PAGES);
+    ZoneTransfer.Round round =
+        transfer.copyPages(
+            target.getPageCount(), Math.clamp(pageCount, 1, ZoneTransfer.MAX_PAGES_PER_ROUND));
+    source = round.source();
+    target = Objects.requireNonNullElse(round.target(), target);
+    roundDuration = Duration.ofNanos(access.getNanos() - startNanos);
     nextScanNanos =
         startNanos
             + Duration.ofSeconds(Math.max(0, source.getScannedByteCount() - scannedByteCount))
                 .dividedBy(options.bytesPerSecond())
                 .toNanos();
-    if (source.hasExportedPage()) {
-      target = transfer.importPage(source.getExportedPage());
-    }
+
     if (isOpen()
         && (target.getPhase() != ZoneMovePhase.ZONE_IMPORTING
             || target.getPageCount() > source.getPageCount())) {

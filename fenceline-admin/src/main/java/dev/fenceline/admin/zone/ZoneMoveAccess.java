@@ -9,16 +9,20 @@ import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** The operator's requests and clock during a zone move. */
 public interface ZoneMoveAccess {
   ClusterConfig getConfig();
 
-  /** Orders {@code step}, and waits for its certificate. A failure's cause is the client's. */
-  Certificate submitStep(int group, ZoneMoveRequest step) throws IOException;
+  /**
+   * Sends {@code steps} together, and waits for their certificates. A failure's cause is the
+   * client's.
+   */
+  List<Certificate> submitSteps(int group, List<ZoneMoveRequest> steps) throws IOException;
 
-  /** Like {@link #submitStep}, for an inspection. */
+  /** Like {@link #submitSteps}, for an inspection. */
   Certificate submitRestoreStep(int group, RestoreRequest step) throws IOException;
 
   long createNonce();

@@ -83,7 +83,7 @@ public final class ZoneMover {
   public Report finishMove(ZoneMove move) throws IOException {
     // Each group must accept the target's verdicts before the target gives one.
     awaitAllGroups();
-    ZoneTransfer transfer = new ZoneTransfer(this::runStep, move);
+    ZoneTransfer transfer = new ZoneTransfer(this::runSteps, move);
     ZoneCopy copy = new ZoneCopy(access, transfer, move, options, listener);
     ZoneMoveStatus source = copy.copyAndSeal();
     return endMove(move, transfer, source, copy.getPause());
@@ -92,7 +92,7 @@ public final class ZoneMover {
   /** Cancels the open {@code move}, or completes it if its zone is already sealed. */
   public Report cancelMove(ZoneMove move) throws IOException {
     access.awaitMembership(move.source());
-    ZoneTransfer transfer = new ZoneTransfer(this::runStep, move);
+    ZoneTransfer transfer = new ZoneTransfer(this::runSteps, move);
     return endMove(move, transfer, transfer.cancelMove(), Duration.ZERO);
   }
 
@@ -109,7 +109,7 @@ public final class ZoneMover {
   public void purgeCopy(ZoneMove move, List<BackupManifest> backups) throws IOException {
     int group = getCopyGroup(move);
     access.awaitMembership(group);
-    ZoneTransfer transfer = new ZoneTransfer(this::runStep, move);
+    ZoneTransfer transfer = new ZoneTransfer(this::runSteps, move);
     if (move.state() == ZoneMove.State.COMPLETED && !transfer.inspectSource().getIsCleared()) {
       ZoneMoveStatus target = transfer.inspectTarget();
       ZoneMovePreflight.checkBackups(
@@ -174,12 +174,12 @@ public final class ZoneMover {
     }
   }
 
-  /** Repeats a step that a group refuses for now, since a copy can take hours. */
-  private Certificate runStep(int group, ZoneMoveRequest.Builder step) throws IOException {
+  /** Repeats the steps if a group refuses one for now, since a copy can take hours. */
+  private List<Certificate> runSteps(int group, List<ZoneMoveRequest> steps) throws IOException {
     long startNanos = access.getNanos();
     while (true) {
       try {
-        return access.submitStep(group, step.build());
+        return access.submitSteps(group, steps);
       } catch (IOException exception) {
         if (!(exception.getCause() instanceof FencelineException failure)
             || !failure.isRetryable()

@@ -14,16 +14,26 @@ import dev.fenceline.protocol.wire.ZonePage;
 import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of one move. Each is safe to repeat, and continues from the state of the two groups.
  */
 public final class ZoneTransfer {
-  /** Orders one step, and returns the certificate of its reply. */
+  /** Sends steps together, and returns the certificates of their replies. */
   public interface StepRunner {
-    Certificate runStep(int group, ZoneMoveRequest.Builder step) throws IOException;
+    List<Certificate> runSteps(int group, List<ZoneMoveRequest> steps) throws IOException;
   }
+
+  /** The latest status of each group after a copy; {@code target} is null if no page was copied. */
+  record Round(ZoneMoveStatus source, @Nullable ZoneMoveStatus target) {}
+
+  /** About 1 MiB, which bounds the work that one round adds to a block. */
+  static final int MAX_PAGES_PER_ROUND = 16;
 
   private final StepRunner runner;
   private final ZoneMove move;
@@ -64,13 +74,13 @@ public final class ZoneTransfer {
     ZoneMoveStatus target = prepareTarget();
     while (target.getPhase() == ZoneMovePhase.ZONE_IMPORTING
         && target.getPageCount() < seal.getPageCount()) {
-      ZoneMoveStatus source = exportPage(target.getPageCount());
-      if (!source.hasExportedPage()) {
+      Round round = copyPages(target.getPageCount(), MAX_PAGES_PER_ROUND);
+      if (round.target() == null) {
         throw new IOException(
             "group=%d lacks the copy of %s, and group=%d has purged or lost page %d of it. Restore group=%1$d from a backup that follows the move"
                 .formatted(move.target(), move.selector(), move.source(), target.getPageCount()));
       }
-      target = importPage(source.getExportedPage());
+      target = round.target();
     }
     if (target.getPhase() != ZoneMovePhase.ZONE_IMPORTING) {
       return target;
@@ -78,7 +88,7 @@ public final class ZoneTransfer {
     return activateTarget(
         isSealInLog
             ? Certificate.getDefaultInstance()
-            : runner.runStep(move.source(), createStep().setInspect(true)));
+            : certifyStep(move.source(), createStep().setInspect(true)));
   }
 
   /** Returns the change that records {@code seal}, or for null the cancellation. */
@@ -91,8 +101,31 @@ public final class ZoneTransfer {
     return runStep(move.target(), createStep().setActivate(seal));
   }
 
-  ZoneMoveStatus exportPage(long index) throws IOException {
-    return runStep(move.source(), createStep().setExportPageIndex(index));
+  /**
+   * Copies up to {@code count} pages in two round trips. The target skips any that it gets early.
+   */
+  Round copyPages(long firstIndex, int count) throws IOException {
+    List<ZoneMoveStatus> exports =
+        runSteps(
+            move.source(),
+            LongStream.range(firstIndex, firstIndex + count)
+                .mapToObj(index -> createStep().setExportPageIndex(index).build())
+                .toList());
+    List<ZoneMoveRequest> imports =
+        exports.stream()
+            .takeWhile(ZoneMoveStatus::hasExportedPage)
+            .map(status -> createStep().setImportPage(status.getExportedPage()).build())
+            .toList();
+    return new Round(
+        selectLatest(exports),
+        imports.isEmpty() ? null : selectLatest(runSteps(move.target(), imports)));
+  }
+
+  private static ZoneMoveStatus selectLatest(List<ZoneMoveStatus> statuses) {
+    return Collections.max(
+        statuses.reversed(),
+        Comparator.comparingLong(ZoneMoveStatus::getSequence)
+            .thenComparingLong(ZoneMoveStatus::getPageCount));
   }
 
   ZoneMoveStatus freezeZone(int index, Duration duration) throws IOException {
@@ -104,7 +137,7 @@ public final class ZoneTransfer {
   }
 
   Certificate sealZone(ByteString digest) throws IOException {
-    return runner.runStep(move.source(), createStep().setSealDigest(digest));
+    return certifyStep(move.source(), createStep().setSealDigest(digest));
   }
 
   ZoneMoveStatus clearNextRows(int group) throws IOException {
@@ -120,6 +153,14 @@ public final class ZoneTransfer {
   }
 
   private ZoneMoveStatus runStep(int group, ZoneMoveRequest.Builder step) throws IOException {
-    return parseStatus(runner.runStep(group, step));
+    return parseStatus(certifyStep(group, step));
+  }
+
+  private Certificate certifyStep(int group, ZoneMoveRequest.Builder step) throws IOException {
+    return runner.runSteps(group, List.of(step.build())).getFirst();
+  }
+
+  private List<ZoneMoveStatus> runSteps(int group, List<ZoneMoveRequest> steps) throws IOException {
+    return runner.runSteps(group, steps).stream().map(ZoneTransfer::parseStatus).toList();
   }
 }

@@ -215,14 +215,16 @@ final class ZoneMoveOperator {
     }
 
     @Override
-    public Certificate submitStep(int group, ZoneMoveRequest step) throws IOException {
-      String name = step.getStepCase().name();
+    public List<Certificate> submitSteps(int group, List<ZoneMoveRequest> steps)
+        throws IOException {
+      String name = steps.getFirst().getStepCase().name();
       cluster.getTrace().recordEvent(() -> "ZONE STEP " + name + " in group=" + group);
-      CompletableFuture<Certificate> reply = getOperations().submitZoneMoveStep(group, step);
+      CompletableFuture<List<Certificate>> reply =
+          getOperations().submitZoneMoveSteps(group, steps);
       interruptIfDue(name, /* isInTransit= */ true);
-      Certificate certificate = awaitResult(reply);
+      List<Certificate> certificates = awaitResult(reply);
       interruptIfDue(name, /* isInTransit= */ false);
-      return certificate;
+      return certificates;
     }
 
     @Override
