@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -13,6 +14,9 @@ import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.TerminalAddition;
+import dev.fenceline.protocol.wire.ZoneMoveEnd;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,16 +56,47 @@ final class WatchedGroupsTest {
     WatchedGroups groups = selectGroups("T01");
     groups.parseCursor("start");
     var terminal = TerminalAddition.newBuilder().setName("T01b").addGroups(2).addCoordinators(0);
-    var change =
-        MembershipChanges.signChange(
-            config,
-            directory.loadKeyring(Principal.OPERATOR),
-            MembershipChange.newBuilder().setTerminal(terminal));
-    config = MembershipChanges.applyChanges(config, List.of(change));
+    applyChange(MembershipChange.newBuilder().setTerminal(terminal));
 
     assertThatIllegalArgumentException()
         .isThrownBy(groups::pollNewGroups)
         .withMessageContaining("now also selects the groups [2]");
+  }
+
+  @Test
+  void resumesCursorFromBeforeMove() throws IOException {
+    createCluster("T01", "T02");
+    WatchedGroups open = selectGroups("T01/");
+    open.parseCursor("0:1,1:1");
+    applyChange(
+        MembershipChange.newBuilder()
+            .setZoneMoveStart(
+                ZoneMoveStart.newBuilder()
+                    .setSelector("T01/*")
+                    .setTarget(2)
+                    .setTargetPosition("2:70")));
+    applyChange(
+        MembershipChange.newBuilder()
+            .setZoneMoveEnd(
+                ZoneMoveEnd.newBuilder()
+                    .setMoveId(1)
+                    .setSeal(ZoneSeal.newBuilder().setTimestamp(9))));
+
+    Position target = Position.parseText("2:70");
+    assertThat(open.pollNewGroups()).containsExactly(target);
+    assertThat(selectGroups("T01/").parseCursor("0:1,1:1").positions()).hasSize(3).contains(target);
+    assertThat(selectGroups("T01/").parseCursor("0:1@9").positions()).hasSize(2).contains(target);
+    assertThat(selectGroups("T01/").parseCursor("0:1@10").groups()).containsExactly(0);
+    assertThat(selectGroups("T02/").parseCursor("start").groups()).containsExactly(2, 3);
+  }
+
+  private void applyChange(MembershipChange.Builder change) {
+    config =
+        MembershipChanges.applyChanges(
+            config,
+            List.of(
+                MembershipChanges.signChange(
+                    config, directory.loadKeyring(Principal.OPERATOR), change)));
   }
 
   private void createCluster(String... grantedTerminals) throws IOException {

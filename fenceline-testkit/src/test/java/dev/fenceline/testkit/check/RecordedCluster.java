@@ -5,6 +5,7 @@ import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerStatus;
@@ -92,7 +93,12 @@ final class RecordedCluster implements ClusterAccess {
   @Override
   public ResourceAnswer readLedgerResource(ResourceQuery query) {
     GroupState state = new GroupState();
-    listEntries(config.getGroup(query.getResource())).forEach(state::applyEntry);
+    for (StreamBlock block : listBlocks(config.getGroup(query.getResource()))) {
+      state.applyEntry(
+          LedgerEntry.newBuilder()
+              .addBlocks(BlockResults.newBuilder().addAllResults(block.results()))
+              .build());
+    }
     return state.answerQuery(query);
   }
 
