@@ -60,6 +60,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The ledger shard at {{ $labels.instance }} does not answer, so delivery may have stopped."
+      - alert: FencelineLedgerWithoutStandby
+        expr: sum by (cluster_id, group) (max by (cluster_id, group, instance) (fenceline_ledger_healthy)) < 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has no ledger shard that could take over."
       - alert: FencelineGatewayDown
         expr: up{job="fenceline-gateway"} == 0
         for: 1m

@@ -49,6 +49,22 @@ tests:
           - {labels: '{alertname="FencelineLedgerDown",instance="b"}', value: 1}
           - {labels: '{alertname="FencelineGatewayDown",instance="c"}', value: 1}
 
+  - name: A group whose standby is gone or unhealthy
+    interval: 1m
+    input_series:
+      - {series: 'fenceline_ledger_healthy{group="0",instance="a"}', values: 1+0x10}
+      - {series: 'fenceline_ledger_healthy{group="0",instance="b"}', values: 1+0x10}
+      - {series: 'fenceline_ledger_healthy{group="1",instance="a"}', values: 1+0x10}
+      - {series: 'fenceline_ledger_healthy{group="1",instance="c"}', values: 1 stale}
+      - {series: 'fenceline_ledger_healthy{group="2",instance="a"}', values: 1+0x10}
+      - {series: 'fenceline_ledger_healthy{group="2",instance="d"}', values: 1 0+0x10}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="FencelineLedgerWithoutStandby",group="1"}', value: 1}
+          - {labels: '{alertname="FencelineLedgerWithoutStandby",group="2"}', value: 1}
+
   - name: A group whose replicas all stop answering, or whose last consumer is removed
     interval: 1m
     input_series:

@@ -1,7 +1,7 @@
 """Runs examples/java-sqlite-consumer through faults, and compares it with the ledger's record.
 
 Usage: check_sqlite_consumer.py JAVA JAR. It runs in an unpacked release whose directory `cluster`
-is running, with one group and the application consumer 1.
+is running, with one group and the application consumers 1 and 2.
 """
 
 import json
@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -176,6 +176,38 @@ def check_lost_database() -> None:
     assert read_executed_ids() == executed_ids, "a rebuilt database repeated commands"
 
 
+def commit_and_await_command(name: str) -> dict[str, Any]:
+    effect = {"op": "external_command", "resource": "T01/quay-1/hoist", "command": name}
+    branches = Path("branches.json")
+    branches.write_text(json.dumps({"branches": [{"effects": [effect]}]}))
+    decision = ["--home=T01/quay-1", f"--name={name}"]
+    run_fenceline("decision", "commit", *decision, str(branches))
+    wait_option = f"--wait-ms={TIMEOUT_SECONDS * 1000}"
+    answer = run_fenceline("decision", "commands", *decision, wait_option, effect["resource"])
+    report: dict[str, Any] = json.loads(answer)["reports"][0]
+    return report
+
+
+def check_takeover() -> None:
+    """Consumer 2 has acknowledged nothing, so its instances run every earlier command."""
+    shared_log = Path("shared-commands.jsonl")
+    commands = {index: [*CONSUMER[:-2], str(index), f"shared-{index}.db"] for index in (1, 2)}
+    with shared_log.open("a") as log, ExitStack() as stack:
+        processes = {}
+        for index, command in commands.items():
+            subprocess.check_call([*command, "init", "share-commands", "2"])
+            processes[index] = stack.enter_context(subprocess.Popen([*command, "run"], stdout=log))
+            stack.callback(processes[index].kill)
+        wait_until(lambda: shared_log.stat().st_size > 0)
+        active_index = commit_and_await_command("before-takeover")["consumer"]
+        processes[active_index].kill()
+        report = commit_and_await_command("after-takeover")
+    assert report["consumer"] != active_index, report
+    ids = [json.loads(line)["id"] for line in shared_log.read_text(encoding="utf-8").splitlines()]
+    assert report["id"] in ids, report
+    assert len(ids) == len(set(ids)), "a command ran twice"
+
+
 def main() -> None:
     subprocess.check_call([*CONSUMER, "init", "execute-commands"])
     check_crashes_under_load()
@@ -183,6 +215,7 @@ def main() -> None:
     check_sigterm()
     check_old_backup()
     check_lost_database()
+    check_takeover()
     print(f"Saved {count_effects()} effects and ran {len(read_executed_ids())} commands.")
 
 

@@ -8,6 +8,7 @@ from fenceline import (
     BlockResource,
     Client,
     ExpectVersion,
+    ExternalCommand,
     FencelineError,
     Gateway,
     HeldLease,
@@ -27,6 +28,14 @@ class CallTest(unittest.TestCase):
         self.client = self.enterContext(get_cluster().create_proxy_client())
         self.prefix = f"T01/quay-1/{create_name()}-"
         self.berth = self.prefix + "berth"
+
+    def test_waits_for_the_result_of_a_command(self) -> None:
+        decision, crane = create_decision(), self.prefix + "crane"
+        self.client.commit(decision, [[ExternalCommand(crane, "lift")]])
+
+        status = self.client.wait_for_commands(decision, crane, timeout_seconds=60)
+
+        self.assertEqual((status.state, status.source), ("EXECUTED", "ledger"))
 
     def test_commits_the_first_feasible_branch_of_a_changed_launch(self) -> None:
         self.client.commit(create_decision(), [[AcquireLease(self.berth, 0, 10, "rival")]])

@@ -5,6 +5,7 @@ from fenceline._transport import Gateway
 from fenceline.client import Client
 from fenceline.decisions import (
     CommandRefusal,
+    CommandReport,
     CommandStatus,
     Compensation,
     DateRange,
@@ -49,6 +50,7 @@ __all__ = [
     "Branch",
     "Client",
     "CommandRefusal",
+    "CommandReport",
     "CommandStatus",
     "Compensation",
     "DateRange",

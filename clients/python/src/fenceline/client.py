@@ -1,6 +1,7 @@
 """The calls of the HTTP API."""
 
 import os
+import time
 from collections.abc import Iterator, Sequence
 from typing import Self
 from urllib.parse import quote
@@ -24,6 +25,8 @@ from fenceline.resources import FreeWindows, HeldLease, HistoryEntry, Resource, 
 from fenceline.watch import Watch
 
 FilePath = str | os.PathLike[str]
+
+MAX_WAIT_MS = 1000
 
 
 class Client:
@@ -112,6 +115,20 @@ class Client:
         query = format_decision(decision) | {"resource": resource}
         answer = self._transport.get_json("/v1/decisions/commands", query)
         return convert_json(answer, CommandStatus)
+
+    def wait_for_commands(
+        self, decision: DecisionId, resource: str, timeout_seconds: float
+    ) -> CommandStatus:
+        """Returns once the state is not PENDING, or with that state after timeout_seconds."""
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            # Each request is short, so that it stays within the timeout of one attempt.
+            wait_ms = max(0, min(MAX_WAIT_MS, round((deadline - time.monotonic()) * 1000)))
+            query = format_decision(decision) | {"resource": resource, "wait_ms": wait_ms}
+            answer = self._transport.get_json("/v1/decisions/commands", query)
+            status = convert_json(answer, CommandStatus)
+            if status.state != "PENDING" or wait_ms == 0:
+                return status
 
     def read_resource(
         self, resource: str, start: Time | None = None, end: Time | None = None

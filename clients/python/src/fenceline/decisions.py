@@ -95,13 +95,28 @@ class Compensation(Struct, frozen=True):
     covered_dates: DateRange | None = None
 
 
+CommandState = Literal["PENDING", "EXECUTED", "REFUSED", "FAILED", "EXPIRED", "UNKNOWN"]
+
+
+class CommandReport(Struct, frozen=True):
+    """What an application's consumer has reported about one command."""
+
+    id: str
+    command: str
+    state: CommandState
+    result: str
+    consumer: int | None
+
+
 class CommandRefusal(Struct, frozen=True):
     command: str
     reason: str
 
 
 class CommandStatus(Struct, frozen=True):
-    """What the external service has done with a decision's commands on one resource."""
+    """What became of a decision's commands on one resource."""
 
-    state: Literal["PENDING", "EXECUTED", "REFUSED", "EXPIRED", "UNKNOWN"]
+    state: CommandState
     refusals: tuple[CommandRefusal, ...]
+    source: Literal["application", "ledger"] = "ledger"
+    reports: tuple[CommandReport, ...] = ()

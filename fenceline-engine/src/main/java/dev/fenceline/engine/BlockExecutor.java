@@ -311,6 +311,9 @@ final class BlockExecutor {
               ? new PartRepairs(state).abortRepair(sender, request.getAbort())
               : home.abortDecision(sender, request.getAbort());
 
+      case FAILOVER ->
+          state.sharedConsumers.executeUpdate(
+              sender, request.getFailover(), pending.batch.digest());
       case GET_WATERMARK ->
           participant.issueWatermark(sender, request.getGetWatermark().getHomeGroup());
       case RESTORE ->

@@ -309,6 +309,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
+  boolean hasConsumerFailover() {
+    return version.isAtLeast(V4);
+  }
+
   boolean declaresVotedAttempts() {
     return version.isAtLeast(V4);
   }

@@ -57,6 +57,8 @@ final class GroupState {
   final CommitBacklog backlog;
   final CommitOrder commitOrder;
   final Outbox outbox;
+  final SharedConsumers sharedConsumers;
+  final CommandReports commandReports;
   final ResourceRedoLog redoLog;
 
   /** Votes by attempt id, and tombstones by attempt or decision id. */
@@ -122,6 +124,8 @@ final class GroupState {
     decisions =
         new DecisionIndex(
             config, rules, reader, new WriteBuffer(reader, hashSeed), outbox, retention, row);
+    sharedConsumers = new SharedConsumers(this, reader);
+    commandReports = new CommandReports(this, new WriteBuffer(reader, hashSeed));
     quotas = new Quotas(config, rules);
     reservations = new Reservations(group, quotas);
     claims = new Claims(config, rules, authorizer, clock, quotas);
@@ -336,10 +340,16 @@ final class GroupState {
     commitOrder.captureChanges(checkpoint);
     recentRecords.captureChanges(checkpoint, clock.getNowMs());
     outbox.captureChanges(checkpoint);
+    sharedConsumers.captureChanges(checkpoint);
+    commandReports.rows.captureChanges(checkpoint);
+    long prunedTimestamp = retention.getPrunedTimestamp();
     Checkpoint prunedRanges = new Checkpoint(sequence);
     if (redoLog.captureChanges(checkpoint, clock.getNowMs())) {
       // Only now does the redo log need no block.
       retention.pruneRows(prunedRanges, rules, clock.getTimestamp(), decisions.getPruningLimit());
+    }
+    if (rules.hasConsumerFailover()) {
+      commandReports.pruneRows(prunedRanges, prunedTimestamp);
     }
     // The sweep of decisions needs the new pruned date, and the range deletions must follow its
     // rows.
@@ -368,6 +378,7 @@ final class GroupState {
     backlog.onCheckpointStored(storedSequence);
     recoveryPlans.rows.onCheckpointStored(storedSequence);
     outbox.onCheckpointStored(storedSequence);
+    commandReports.rows.onCheckpointStored(storedSequence);
   }
 
   static EngineRow loadEngineRow(StateReader reader) {

@@ -412,6 +412,10 @@ final class Queries {
     return AppliedEffectsAnswer.newBuilder()
         .addApplied(merged)
         .setResourceSequence(resourceSequence)
+        .addAllCommandReports(
+            resource.isEmpty()
+                ? List.of()
+                : state.commandReports.listReports(merged, resource, resourceSequence))
         .setIsRemainderMissing(row.getIsPartMissing() && hasUnappliedWrite)
         .setIsCompensationMissing(isCompensationMissing)
         .build();

@@ -274,6 +274,11 @@ final class Retention {
     return prunedSequence;
   }
 
+  /** Returns the hybrid clock at the last pruned block, or 0 if its mark has none. */
+  long getPrunedTimestamp() {
+    return prunedTimestamp;
+  }
+
   /** Returns an upper bound of the hybrid clock at the last pruned block. */
   long findPrunedTimestamp(long currentTimestamp) {
     return prunedSequence == 0 || prunedTimestamp != 0
@@ -318,6 +323,10 @@ final class Retention {
   /** Requires a consumer. */
   private long getAcknowledgedSequence() {
     return Math.min(Collections.min(acknowledgedSequences.values()), getHeldSequence());
+  }
+
+  long getAcknowledgedSequence(int consumer) {
+    return acknowledgedSequences.getOrDefault(consumer, 0L);
   }
 
   void recordAcknowledgement(int consumer, long sequence) {

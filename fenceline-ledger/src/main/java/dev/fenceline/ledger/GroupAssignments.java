@@ -76,7 +76,16 @@ public final class GroupAssignments {
     for (SignedChange signed : config.log().listChangesAfter(0)) {
       MembershipChange change = MembershipLog.parseChange(signed);
       boolean hasGroup = isShardOf(change.getMember().getEntry(), group);
-      if (change.hasMember() && hasGroup != (change.getMember().getPrincipal() == shard.encode())) {
+      boolean isOwn = change.getMember().getPrincipal() == shard.encode();
+      // With claims, another shard is a standby, and takes nothing away.
+      if (change.hasMember()
+          && hasGroup != isOwn
+          && (isOwn
+              || !config
+                  .log()
+                  .truncateTo(change.getGeneration())
+                  .getProtocolVersion()
+                  .hasConsumerFailover())) {
         assignment.setGeneration(change.getGeneration());
       }
     }
@@ -117,7 +126,8 @@ public final class GroupAssignments {
   static @Nullable String describeConflict(
       ClusterConfig config, Principal shard, int group, GroupState state) {
     List<Principal> shards = listShards(config, group);
-    if (shards.indexOf(shard) != 0) {
+    boolean allowsStandbys = config.getProtocolVersion().hasConsumerFailover();
+    if (allowsStandbys ? !shards.contains(shard) : shards.indexOf(shard) != 0) {
       return shards.contains(shard)
           ? "group=%d has the shards %s, and each would run its commands; remove it from one with `fenceline member edit --groups` or `member revoke`"
               .formatted(group, shards)

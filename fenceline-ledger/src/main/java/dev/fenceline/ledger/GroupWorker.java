@@ -6,6 +6,8 @@ import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
@@ -14,20 +16,26 @@ import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Evidence;
+import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.LedgerReply;
+import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Refusal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +60,9 @@ final class GroupWorker {
 
   private static final long CONFIRMATION_TIMEOUT_SECONDS = 2;
 
+  /** Exceeds a takeover. Each maintenance starts another claim. */
+  private static final long CLAIM_TIMEOUT_SECONDS = 15;
+
   private final int group;
   private final GroupLedger ledger;
   private final Executor executor;
@@ -60,6 +71,15 @@ final class GroupWorker {
   private @Nullable Subscription subscription;
   private @Nullable EffectConsumer consumer;
   private @Nullable Environment environment;
+  private @Nullable ShardFailover failover;
+  private @Nullable OutagePublisher outagePublisher;
+
+  /** That of the last delivered block. */
+  private long restartEpoch;
+
+  /** The replies to changes of shared outages, by the block that the journal has to reach. */
+  private final NavigableMap<Long, CompletableFuture<Void>> awaitedBlocks = new TreeMap<>();
+
   private @Nullable ClusterConfig checkedConfig;
   private boolean isClosed;
 
@@ -99,11 +119,14 @@ final class GroupWorker {
     }
   }
 
-  void start(EffectConsumer effects, Environment shardEnvironment) {
+  void start(ConsumerEndpoint effects, Environment shardEnvironment) {
     submitTask(
         _ -> {
           consumer = effects;
           environment = shardEnvironment;
+          failover =
+              new ShardFailover(shardEnvironment, effects.getStreams().getFailoverChannel(), group);
+          outagePublisher = new OutagePublisher(failover, shardEnvironment, group);
         });
     runMaintenance();
   }
@@ -117,7 +140,14 @@ final class GroupWorker {
           if (subscription == null && !isStopped) {
             subscribe(state);
           }
-          Objects.requireNonNull(consumer).acknowledge(state.getPosition(group));
+          // A recovery takes each acknowledged command for one that may have run.
+          if (state.getFirstUnconfirmedSequence() == 0) {
+            Objects.requireNonNull(consumer).acknowledge(state.getPosition(group));
+          }
+          if (hasCurrentOutages(state)) {
+            Objects.requireNonNull(outagePublisher)
+                .publishIfOutdated(state.listOutages(), restartEpoch);
+          }
           confirmCommands(_ -> {});
           confirmOutages();
           ledger.pruneRecord();
@@ -125,9 +155,9 @@ final class GroupWorker {
   }
 
   /**
-   * Runs {@code next} once the commands so far count as executed, or after a timeout. Only the
-   * group's record of an acknowledgement keeps an earlier copy of the journal from repeating them.
-   * Call it on the worker thread.
+   * Runs {@code next} once the commands so far count as executed, or after a timeout. That takes a
+   * claim, which fences other shards, and an acknowledgement, which exposes an earlier copy of this
+   * journal. Call it on the worker thread.
    *
    * @param next gets the first of the blocks so far that is still unconfirmed, or 0
    */
@@ -139,11 +169,10 @@ final class GroupWorker {
     }
     Position position = state.getPosition(group);
     boolean isReplayable = state.getRecoveries().mayReplay(position.getSequence());
-    CompletableFuture<Void> confirmed = Objects.requireNonNull(consumer).confirmPosition(position);
-    // A confirmation that follows the timeout counts at the next call.
+    var recorded = new CompletableFuture<Void>();
     var _ =
-        confirmed
-            .orTimeout(CONFIRMATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        prepareConfirmation(state)
+            .get()
             .whenComplete(
                 (_, failure) ->
                     submitTask(
@@ -151,9 +180,120 @@ final class GroupWorker {
                           if (failure == null && !isReplayable) {
                             ledger.onPositionConfirmed(position.getSequence());
                           }
+                          recorded.complete(null);
+                        }));
+    var _ =
+        recorded
+            .orTimeout(CONFIRMATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .whenComplete(
+                (_, _) ->
+                    submitTask(
+                        _ -> {
                           long sequence = ledger.getDurableState().getFirstUnconfirmedSequence();
                           next.accept(sequence > position.getSequence() ? 0 : sequence);
                         }));
+  }
+
+  /** Returns the step that confirms the durable {@code state}. Any thread may start it. */
+  private Supplier<CompletableFuture<Void>> prepareConfirmation(GroupState state) {
+    EffectConsumer effects = Objects.requireNonNull(consumer);
+    ShardFailover claims = Objects.requireNonNull(failover);
+    Position position = state.getPosition(group);
+    long commandSequence = state.getLastUnconfirmedSequence();
+    if (commandSequence > 0 && claims.isEnabled() && (!isVerified || subscription == null)) {
+      // An outdated journal, or one of a lost history, must claim nothing.
+      return () -> CompletableFuture.failedFuture(new IOException("the position is unverified"));
+    }
+    return () ->
+        claims
+            .awaitClaim(position, commandSequence)
+            .orTimeout(CLAIM_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .thenCompose(_ -> effects.confirmPosition(position));
+  }
+
+  private boolean hasCurrentOutages(GroupState state) {
+    return isVerified
+        && !isStopped
+        && !isOutdated
+        && subscription != null
+        && !state.getRecoveries().needsRecovery(state.getUnverifiedRestore());
+  }
+
+  /** Replies once the journal has the change, or after a timeout if the outages are shared. */
+  void setOutage(Outage change, Consumer<LedgerReply.Builder> onReply) throws IOException {
+    OutagePublisher publisher = Objects.requireNonNull(outagePublisher);
+    if (!publisher.isShared()) {
+      ledger.setOutage(change);
+      onReply.accept(LedgerReply.newBuilder().setStatus(readStatus()));
+      return;
+    }
+    GroupState state = ledger.getDurableState();
+    if (!hasCurrentOutages(state)) {
+      onReply.accept(
+          createRefusal(ErrorCode.UNAVAILABLE, "delivery has stopped; see `external status`"));
+      return;
+    }
+    var applied =
+        new CompletableFuture<Void>()
+            .completeOnTimeout(null, OutageConfirmation.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    var _ =
+        publisher
+            .publishOutages(state.listOutages(), change, applied)
+            .thenComposeAsync(this::awaitBlock, getExecutor())
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null
+                      && failure.getCause() instanceof IllegalArgumentException cause) {
+                    applied.completeExceptionally(cause);
+                  }
+                  applied.complete(null);
+                });
+    var _ =
+        applied.whenComplete(
+            (_, failure) ->
+                submitTask(
+                    _ ->
+                        onReply.accept(
+                            failure == null
+                                ? LedgerReply.newBuilder().setStatus(readStatus())
+                                : createRefusal(
+                                    ErrorCode.INVALID_ARGUMENT,
+                                    String.valueOf(failure.getMessage())))));
+  }
+
+  private CompletableFuture<Void> awaitBlock(long sequence) {
+    CompletableFuture<Void> reached =
+        awaitedBlocks.computeIfAbsent(sequence, _ -> new CompletableFuture<>());
+    submitTask(_ -> completeAwaitedBlocks());
+    return reached;
+  }
+
+  private void completeAwaitedBlocks() throws IOException {
+    while (!awaitedBlocks.isEmpty()
+        && awaitedBlocks.firstKey() <= ledger.getDurableState().getRecordedSequence()) {
+      awaitedBlocks.pollFirstEntry().getValue().complete(null);
+    }
+  }
+
+  /** Call it on the worker thread. */
+  LedgerRole readRole() throws IOException {
+    GroupState state = ledger.getDurableState();
+    Position position = state.getPosition(group);
+    return Objects.requireNonNull(failover).getRole().toBuilder()
+        .setIsHealthy(
+            isVerified
+                && streamError.isEmpty()
+                && describeStall().isEmpty()
+                && !state.getRecoveries().isInProgress())
+        .setEpoch(position.getEpoch())
+        .setSequence(position.getSequence())
+        .setConsumer(Objects.requireNonNull(environment).keyring().getPrincipal().index())
+        .build();
+  }
+
+  private static LedgerReply.Builder createRefusal(ErrorCode code, String message) {
+    return LedgerReply.newBuilder()
+        .setRefusal(Refusal.newBuilder().setCode(code).setMessage(message));
   }
 
   /** Replies with a state only if no lost or outdated journal can contradict it. */
@@ -175,10 +315,20 @@ final class GroupWorker {
 
   /** Replies when the {@link OutageConfirmation} of the changes so far ends. */
   void startOutageConfirmation(Consumer<LedgerReply.Builder> onReply) throws IOException {
-    Position position = ledger.getDurableState().getPosition(group);
-    var confirmation = new OutageConfirmation(Objects.requireNonNull(consumer), group);
+    GroupState state = ledger.getDurableState();
+    OutagePublisher publisher = Objects.requireNonNull(outagePublisher);
+    // Otherwise the maintenance publishes the outages, once they are known to be current.
+    boolean isPublished = hasCurrentOutages(state) && !publisher.isShared();
+    var confirmation =
+        new OutageConfirmation(
+            Objects.requireNonNull(consumer),
+            group,
+            timeout ->
+                isPublished
+                    ? publisher.publishOutages(state.listOutages(), null, timeout)
+                    : CompletableFuture.completedFuture(null));
     outageConfirmations.add(confirmation);
-    confirmation.onDurablePosition(position);
+    confirmation.onDurablePosition(state.getPosition(group), prepareConfirmation(state));
     var _ =
         confirmation
             .getResult()
@@ -203,6 +353,9 @@ final class GroupWorker {
         ledger.getDurableState().getStatus().toBuilder()
             .setStreamError(streamError.isEmpty() ? describeStall() : streamError)
             .setIsPositionUnverified(!isVerified);
+    if (Objects.requireNonNull(outagePublisher).isShared()) {
+      status.setRole(readRole());
+    }
     Evidence currentEvidence = evidence;
     return (currentEvidence == null ? status : status.setEvidence(currentEvidence)).build();
   }
@@ -210,7 +363,10 @@ final class GroupWorker {
   /** Call it on the worker thread. */
   LedgerMetrics.GroupSample readSample() throws IOException {
     return new LedgerMetrics.GroupSample(
-        readStatus(), !streamError.isEmpty(), findDeliveryStatus().map(DeliveryStatus::lag));
+        readStatus(),
+        readRole(),
+        !streamError.isEmpty(),
+        findDeliveryStatus().map(DeliveryStatus::lag));
   }
 
   private Optional<DeliveryStatus> findDeliveryStatus() {
@@ -227,7 +383,8 @@ final class GroupWorker {
 
   private void confirmOutages() throws IOException {
     for (OutageConfirmation confirmation : outageConfirmations) {
-      confirmation.onDurablePosition(ledger.getDurableState().getPosition(group));
+      GroupState state = ledger.getDurableState();
+      confirmation.onDurablePosition(state.getPosition(group), prepareConfirmation(state));
     }
   }
 
@@ -243,9 +400,8 @@ final class GroupWorker {
   }
 
   private LedgerReply.Builder createReply(CommandAnswer answer, boolean isCertain) {
-    LedgerReply.Builder reply = LedgerReply.newBuilder();
     if (isCertain) {
-      return reply.setCommand(answer);
+      return LedgerReply.newBuilder().setCommand(answer);
     }
     if (isOutdated) {
       return createUnknownReply();
@@ -254,10 +410,9 @@ final class GroupWorker {
         "group="
             + group
             + " has not confirmed the shard's position, or a recovery has not reached the command";
-    return reply.setRefusal(
-        Refusal.newBuilder()
-            .setCode(ErrorCode.UNAVAILABLE)
-            .setMessage(streamError.isEmpty() ? message : message + "; see `external status`"));
+    return createRefusal(
+        ErrorCode.UNAVAILABLE,
+        streamError.isEmpty() ? message : message + "; see `external status`");
   }
 
   private static LedgerReply.Builder createUnknownReply() {
@@ -276,16 +431,16 @@ final class GroupWorker {
     var _ =
         started
             .getVerifiedRestartEpoch()
-            .thenAccept(restartEpoch -> submitTask(_ -> onPositionVerified(restartEpoch)));
+            .thenAccept(epoch -> submitTask(_ -> onPositionVerified(epoch)));
     var _ = started.getTermination().whenComplete((_, failure) -> onSubscriptionEnded(failure));
   }
 
   /** The process follows every later restore, so its journal stays current. */
-  private void onPositionVerified(long restartEpoch) throws IOException {
+  private void onPositionVerified(long verifiedEpoch) throws IOException {
     if (!isVerified) {
       isVerified = true;
       try {
-        ledger.onPositionVerified(restartEpoch);
+        ledger.onPositionVerified(verifiedEpoch);
       } catch (DeliveryPlan.UncertainCommandException exception) {
         stopDelivery(String.valueOf(exception.getMessage()));
       }
@@ -303,9 +458,23 @@ final class GroupWorker {
     try {
       ledger.applyDelivery(delivery);
       streamError = "";
+      observeFailoverResults(delivery);
+      completeAwaitedBlocks();
       confirmOutages();
     } catch (DeliveryPlan.UncertainCommandException exception) {
       stopDelivery(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private void observeFailoverResults(Delivery delivery) {
+    List<FailoverResult> results =
+        delivery.blocks().stream()
+            .flatMap(block -> ((VerifiedBlock) block).block().listFailoverResults().stream())
+            .toList();
+    long previousEpoch = restartEpoch;
+    restartEpoch = delivery.blocks().getLast().getRestartEpoch();
+    if (!results.isEmpty() || restartEpoch != previousEpoch) {
+      Objects.requireNonNull(failover).onDelivery(restartEpoch, results);
     }
   }
 

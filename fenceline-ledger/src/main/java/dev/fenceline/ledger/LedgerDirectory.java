@@ -11,6 +11,7 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.LedgerStatus;
@@ -82,13 +83,31 @@ public final class LedgerDirectory {
    * @param head the group's last receipt, or null if the recovery has not asked the group
    * @param keepsIntactPrefix whether to keep the entries before the first damage
    * @param outageChanges corrections of the kept outages
+   * @param replicated has the outages that the group has stored
    */
   public record RecoveryRequest(
       boolean skipsCommands,
       long throughSequence,
       @Nullable Receipt head,
       boolean keepsIntactPrefix,
-      List<Outage> outageChanges) {}
+      List<Outage> outageChanges,
+      FailoverState replicated) {
+    /** Creates a request for a group that has no replicated outages. */
+    public RecoveryRequest(
+        boolean skipsCommands,
+        long throughSequence,
+        @Nullable Receipt head,
+        boolean keepsIntactPrefix,
+        List<Outage> outageChanges) {
+      this(
+          skipsCommands,
+          throughSequence,
+          head,
+          keepsIntactPrefix,
+          outageChanges,
+          FailoverState.getDefaultInstance());
+    }
+  }
 
   /**
    * Replaces a stopped shard's journal of {@code group} by one that ends with the recovery, and
@@ -128,8 +147,16 @@ public final class LedgerDirectory {
       boolean isRestoreAbandoned =
           head != null && ledger.isRestoreAbandoned(Restores.getRestartEpoch(head));
       checkUnfinishedSkip(directory, state, request, isRestoreAbandoned);
+      FailoverState replicated = request.replicated();
+      // A shard with a standby must refuse the same commands as that one, so it follows the stream.
+      boolean adoptsOutages =
+          hasOutageList(replicated)
+              && state.getPosition(group).getSequence() < replicated.getOutages().getSequence()
+              && (request.skipsCommands() || !replicated.getOutages().getIsShared());
       ledger.addRecovery(
           LedgerRecovery.newBuilder()
+              .setOutageRestartEpoch(adoptsOutages ? replicated.getRestartEpoch() : 0)
+              .setOutageSequence(adoptsOutages ? replicated.getOutages().getSequence() : 0)
               .setSkipsCommands(request.skipsCommands())
               .setThroughSequence(request.throughSequence())
               .setEndEpoch(head == null ? 0 : head.getEpoch() + 1)
@@ -142,11 +169,23 @@ public final class LedgerDirectory {
         // The shard then delivers no history from before this restore.
         ledger.recordRestore(Restores.getRestartEpoch(head));
       }
+      if (adoptsOutages) {
+        for (Outage outage : state.listOutages()) {
+          ledger.setOutage(outage.toBuilder().setIsDown(false).clearReason().build());
+        }
+        for (Outage outage : replicated.getOutages().getOutagesList()) {
+          ledger.setOutage(outage);
+        }
+      }
       for (Outage outage : request.outageChanges()) {
         ledger.setOutage(outage);
       }
       return ledger.getDurableState().getStatus();
     }
+  }
+
+  private static boolean hasOutageList(FailoverState replicated) {
+    return replicated.hasOutages() && !replicated.getOutages().getIsOverflowed();
   }
 
   /** The sequences of an abandoned restore say nothing about the running history. */
@@ -176,13 +215,22 @@ public final class LedgerDirectory {
    */
   public List<Outage> installCopy(StateCopier.Copy copy, List<Outage> outageChanges)
       throws IOException {
+    return installCopy(copy, outageChanges, FailoverState.getDefaultInstance());
+  }
+
+  /** Keeps the outages of {@code replicated} instead, if it has a list. */
+  public List<Outage> installCopy(
+      StateCopier.Copy copy, List<Outage> outageChanges, FailoverState replicated)
+      throws IOException {
     createRoot();
     int group = copy.state().position().getGroup();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
     GroupState state =
         GroupState.fromCopy(copy, GroupAssignments.getAssignment(config, principal, group));
-    Stream.concat(readOutages(group).stream(), outageChanges.stream())
+    List<Outage> kept =
+        hasOutageList(replicated) ? replicated.getOutages().getOutagesList() : readOutages(group);
+    Stream.concat(kept.stream(), outageChanges.stream())
         .forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
     try {
       Journal.formatAfter(replacement, state);

@@ -2,6 +2,7 @@ package dev.fenceline.ledger;
 
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.monitoring.Scrape;
+import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -19,7 +20,8 @@ final class LedgerMetrics
    * @param isStopped false for a stall, which has a stream error too but ends by itself
    * @param lag empty between two subscriptions
    */
-  record GroupSample(LedgerStatus status, boolean isStopped, Optional<Duration> lag) {}
+  record GroupSample(
+      LedgerStatus status, LedgerRole role, boolean isStopped, Optional<Duration> lag) {}
 
   /** Fails the scrape if a worker is blocked, so that the shard counts as down. */
   @Override
@@ -46,6 +48,9 @@ final class LedgerMetrics
     scrape.setLabels(Labels.of("group", Integer.toString(group)));
     scrape.addGauge("sequence", "The last applied block.", status.getSequence());
     scrape.addGauge("outages", "Resources whose commands are refused.", status.getOutagesCount());
+    scrape.addFlag("active", "1 if this shard claims the commands.", sample.role().getIsActive());
+    scrape.addFlag("healthy", "1 if this shard could take over.", sample.role().getIsHealthy());
+    scrape.addGauge("consumer_epoch", "Rises at each takeover.", sample.role().getConsumerEpoch());
     scrape.addFlag("stopped", "1 if the stream is forked or refused.", sample.isStopped());
     scrape.addFlag(
         "stalled",

@@ -5,6 +5,8 @@ import dev.fenceline.client.delivery.Position;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Makes every copy of the journal that lacks an outage change detectable. Such a copy ends at or
@@ -12,16 +14,21 @@ import java.util.concurrent.TimeUnit;
  * certified the acknowledgement of a later block. Use it on the worker thread.
  */
 final class OutageConfirmation {
-  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  private final EffectConsumer consumer;
   private final CompletableFuture<Position> head;
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
-  /** The change must already be durable. */
-  OutageConfirmation(EffectConsumer consumer, int group) {
-    this.consumer = consumer;
-    head = consumer.readCertifiedHead(group, TIMEOUT);
+  /**
+   * The change must already be durable.
+   *
+   * @param publish stores the outages in the group, unless its argument completes first
+   */
+  OutageConfirmation(
+      EffectConsumer consumer,
+      int group,
+      Function<CompletableFuture<?>, CompletableFuture<?>> publish) {
+    head = publish.apply(result).thenCompose(_ -> consumer.readCertifiedHead(group, TIMEOUT));
     var _ = head.handle((_, failure) -> failure != null && result.complete(false));
     var _ = result.completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -32,12 +39,12 @@ final class OutageConfirmation {
   }
 
   /** In an idle group, the acknowledgement of the head is itself the later block. */
-  void onDurablePosition(Position position) {
+  void onDurablePosition(Position position, Supplier<CompletableFuture<Void>> confirmPosition) {
     var _ =
         head.thenCompose(
             changeHead ->
-                consumer
-                    .confirmPosition(position)
+                confirmPosition
+                    .get()
                     .thenApply(_ -> position.isAfter(changeHead) && result.complete(true)));
   }
 }

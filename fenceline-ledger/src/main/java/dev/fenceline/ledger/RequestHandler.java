@@ -46,7 +46,7 @@ final class RequestHandler {
         };
     try {
       GroupWorker worker = admitRequest(connection.getPeer(), request);
-      if (request.hasClock()) {
+      if (request.hasClock() && !request.getClock().getIncludesRole()) {
         sendReply.accept(LedgerReply.newBuilder());
       } else {
         Consumer<LedgerReply.Builder> onReply =
@@ -102,10 +102,8 @@ final class RequestHandler {
           onReply.accept(
               reply.setResource(ledger.getDurableState().answerQuery(request.getResource())));
       case COMMAND -> worker.answerQuery(request.getCommand(), onReply);
-      case SET_OUTAGE -> {
-        ledger.setOutage(request.getSetOutage());
-        onReply.accept(reply.setStatus(worker.readStatus()));
-      }
+      case SET_OUTAGE -> worker.setOutage(request.getSetOutage(), onReply);
+      case CLOCK -> onReply.accept(reply.setRole(worker.readRole()));
       case CONFIRM_OUTAGES -> worker.startOutageConfirmation(onReply);
       default -> onReply.accept(reply.setStatus(worker.readStatus()));
     }

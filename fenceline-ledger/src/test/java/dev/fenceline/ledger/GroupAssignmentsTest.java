@@ -1,11 +1,13 @@
 package dev.fenceline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
@@ -113,7 +115,19 @@ final class GroupAssignmentsTest {
   }
 
   @Test
-  void startsNoSecondShardOfAGroup() throws IOException {
+  void startsAStandbyAndKeepsTheFirstJournal() throws IOException {
+    openGroup(FIRST);
+    setGroups(SECOND, 0, 1);
+    recoverGroup(SECOND);
+
+    assertThatCode(() -> openGroup(SECOND)).doesNotThrowAnyException();
+    assertThatCode(() -> openGroup(FIRST)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void startsNoSecondShardOfAGroupUnderVersion3() throws IOException {
+    directory =
+        directory.withConfig(directory.getConfig().withInitialProtocolVersion(ProtocolVersion.V3));
     setGroups(SECOND, 0, 1);
     recoverGroup(SECOND);
     assertThatThrownBy(() -> openGroup(SECOND)).hasMessageContaining("each would run its commands");

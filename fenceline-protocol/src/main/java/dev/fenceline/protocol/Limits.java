@@ -9,6 +9,9 @@ public final class Limits {
   public static final int MAX_TIMESTAMP_WINDOW_MS = 60_000;
   public static final int MAX_NAME_BYTES = 128;
   public static final int MAX_TEXT_BYTES = 1024;
+  public static final int MAX_COMMAND_RESULT_BYTES = 256;
+  public static final int MAX_REPORTS_PER_UPDATE = 256;
+  public static final int MAX_OUTAGE_LIST_BYTES = 48 << 10;
 
   /** The blocked windows of one resource. They are stored in its row, and read in one answer. */
   public static final int MAX_BLOCKED_WINDOWS = 128;

@@ -60,6 +60,10 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  public boolean hasConsumerFailover() {
+    return isAtLeast(V4);
+  }
+
   public boolean holdsUndeliveredBlocks() {
     return isAtLeast(V4);
   }

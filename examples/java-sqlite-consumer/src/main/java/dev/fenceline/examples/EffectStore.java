@@ -19,6 +19,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** Keeps effects, the state of commands and the positions in one SQLite database. Thread-safe. */
@@ -66,6 +67,7 @@ final class EffectStore implements AutoCloseable {
       """;
 
   private final Connection connection;
+  private OptionalInt sharedConsumer = OptionalInt.empty();
 
   private EffectStore(Path file) throws SQLException {
     // The default rollback journal, because WAL mode discards commits after a damaged frame.
@@ -75,13 +77,19 @@ final class EffectStore implements AutoCloseable {
   }
 
   /** Creates a database that starts at the first block of each group in {@code heads}. */
-  static void createDatabase(Path file, List<Position> heads, boolean skipsCommands)
+  static void createDatabase(
+      Path file, List<Position> heads, boolean skipsCommands, OptionalInt sharedConsumer)
       throws IOException, SQLException {
     try (EffectStore store = new EffectStore(Files.createFile(file));
         Statement statement = store.connection.createStatement()) {
       store.runTransaction(
           () -> {
             statement.executeUpdate(SCHEMA + UPGRADE);
+            if (sharedConsumer.isPresent()) {
+              statement.executeUpdate("CREATE TABLE shared_consumer (consumer INTEGER NOT NULL)");
+              store.executeUpdate(
+                  "INSERT INTO shared_consumer VALUES (?)", sharedConsumer.getAsInt());
+            }
             for (Position head : heads) {
               store.executeUpdate(
                   "INSERT INTO positions VALUES (?, ?, ?, ?, ?)",
@@ -109,6 +117,7 @@ final class EffectStore implements AutoCloseable {
         }
       }
       store.upgradeSchema();
+      store.sharedConsumer = store.loadSharedConsumer();
     } catch (SQLException exception) {
       store.close();
       throw exception;
@@ -125,6 +134,11 @@ final class EffectStore implements AutoCloseable {
         "INSERT OR IGNORE INTO positions VALUES (?, ?, 0, 0, 0)",
         group,
         Position.createStart(group).toString());
+  }
+
+  /** Returns the consumer whose instances run the commands, unless this database decides alone. */
+  synchronized OptionalInt getSharedConsumer() {
+    return sharedConsumer;
   }
 
   synchronized SavedPosition loadPosition(int group) throws SQLException {
@@ -238,6 +252,16 @@ final class EffectStore implements AutoCloseable {
     connection.close();
   }
 
+  private OptionalInt loadSharedConsumer() throws SQLException {
+    try (ResultSet tables =
+            connection.getMetaData().getTables(null, null, "shared_consumer", null);
+        Statement statement = connection.createStatement()) {
+      return tables.next()
+          ? OptionalInt.of(statement.executeQuery("SELECT consumer FROM shared_consumer").getInt(1))
+          : OptionalInt.empty();
+    }
+  }
+
   private void upgradeSchema() throws SQLException {
     runTransaction(
         () -> {
@@ -253,7 +277,9 @@ final class EffectStore implements AutoCloseable {
       int group, DeliveredBranch branch, DeliveredEffect delivered, boolean skipsCommand)
       throws SQLException {
     Effect effect = delivered.effect();
-    Map<String, Object> columns = new TreeMap<>(getColumns(effect, skipsCommand));
+    String commandState =
+        sharedConsumer.isPresent() ? "SHARED" : skipsCommand ? "UNKNOWN" : "PENDING";
+    Map<String, Object> columns = new TreeMap<>(getColumns(effect, commandState));
     columns.put("group_id", group);
     columns.put("resource", effect.resource());
     columns.put("version", delivered.version());
@@ -266,7 +292,7 @@ final class EffectStore implements AutoCloseable {
         columns.values().toArray());
   }
 
-  private static Map<String, Object> getColumns(Effect effect, boolean skipsCommand) {
+  private static Map<String, Object> getColumns(Effect effect, String commandState) {
     if (effect instanceof Effect.AcquireLease lease) {
       return Map.of(
           "op",
@@ -286,9 +312,8 @@ final class EffectStore implements AutoCloseable {
       return Map.of(
           "op", operation, "text", "", "lease_start", window.start(), "lease_end", window.end());
     }
-    String state = skipsCommand ? "UNKNOWN" : "PENDING";
     String text = ((Effect.ExternalCommand) effect).command();
-    return Map.of("op", "external_command", "text", text, "command_state", state);
+    return Map.of("op", "external_command", "text", text, "command_state", commandState);
   }
 
   private void runTransaction(Transaction transaction) throws SQLException {

@@ -1,5 +1,6 @@
 package dev.fenceline.examples;
 
+import dev.fenceline.client.delivery.CommandExecutor;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 /** Saves one group's effects, and releases a command once no backup can repeat it. */
 final class GroupFollower {
   static final Duration HEAD_TIMEOUT = Duration.ofSeconds(30);
+  private static final long ACKNOWLEDGEMENT_INTERVAL_MS = 1_000;
   private static final long RETRY_INTERVAL_MS = 5_000;
   private static final long CONFIRMATION_RETRY_INTERVAL_MS = 200;
 
@@ -40,7 +42,7 @@ final class GroupFollower {
         Subscription subscription =
             consumer.subscribeForReplay(saved.position(), saved.replayEnd(), this::handleDelivery);
         // The previous process may have ended before its acknowledgement was sent.
-        consumer.acknowledge(saved.position());
+        acknowledgeUnlessShared(saved.position());
         subscription.getTermination().get();
       } catch (ExecutionException wrapper) {
         var failure = (DeliveryException) Objects.requireNonNull(wrapper.getCause());
@@ -116,6 +118,24 @@ final class GroupFollower {
 
   private void handleDelivery(Delivery delivery) throws SQLException {
     store.saveDelivery(delivery);
-    consumer.acknowledge(delivery.position());
+    acknowledgeUnlessShared(delivery.position());
+  }
+
+  private void acknowledgeUnlessShared(Position saved) {
+    if (store.getSharedConsumer().isEmpty()) {
+      consumer.acknowledge(saved);
+    }
+  }
+
+  /** Lets the group prune only the blocks that are saved, and whose commands are finished. */
+  Void acknowledgeFinishedBlocks(CommandExecutor executor)
+      throws SQLException, InterruptedException {
+    verification.await();
+    while (true) {
+      Position saved = store.loadPosition(group).position();
+      long sequence = Math.min(saved.getSequence(), executor.getStatus(group).finishedSequence());
+      consumer.acknowledge(new Position(group, sequence, saved.getEpoch(), ""));
+      Thread.sleep(ACKNOWLEDGEMENT_INTERVAL_MS);
+    }
   }
 }

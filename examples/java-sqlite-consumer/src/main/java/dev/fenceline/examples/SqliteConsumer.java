@@ -1,6 +1,11 @@
 package dev.fenceline.examples;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.client.delivery.ClaimedCommand;
+import dev.fenceline.client.delivery.CommandExecutor;
+import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.EffectJson;
@@ -14,6 +19,8 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -26,7 +33,7 @@ import java.util.stream.Collectors;
 /** Saves each committed effect to SQLite exactly once, and runs each command at most once. */
 public final class SqliteConsumer {
   private static final String USAGE =
-      "Usage: sqlite-consumer CLUSTER_DIRECTORY CONSUMER_INDEX DATABASE (run | init execute-commands | init skip-commands)";
+      "Usage: sqlite-consumer CLUSTER_DIRECTORY CONSUMER_INDEX DATABASE (run | init share-commands SHARED_CONSUMER_INDEX | init execute-commands | init skip-commands)";
 
   /** {@code System.out} writes {@code ?} for each character that the locale's encoding lacks. */
   private static final PrintStream OUTPUT =
@@ -44,7 +51,7 @@ public final class SqliteConsumer {
 
   public static void main(String[] arguments) throws InterruptedException {
     String action = Arrays.stream(arguments).skip(3).collect(Collectors.joining(" "));
-    if (!action.matches("run|init (execute|skip)-commands")
+    if (!action.matches("run|init (execute|skip)-commands|init share-commands [0-9]{1,5}")
         || !arguments[1].matches("[0-9]{1,5}")) {
       System.err.println(USAGE);
       System.exit(2);
@@ -54,14 +61,21 @@ public final class SqliteConsumer {
         EffectConsumer.open(Path.of(arguments[0]), Integer.parseInt(arguments[1]))) {
       if (action.equals("run")) {
         try (EffectStore store = EffectStore.openDatabase(database)) {
-          new SqliteConsumer(consumer, store).runUntilFailure();
+          new SqliteConsumer(consumer, store)
+              .runUntilFailure(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         }
       } else {
         List<Position> heads =
             consumer.listGroups().stream()
                 .map(group -> consumer.readHead(group, GroupFollower.HEAD_TIMEOUT).join())
                 .toList();
-        EffectStore.createDatabase(database, heads, action.equals("init skip-commands"));
+        EffectStore.createDatabase(
+            database,
+            heads,
+            action.equals("init skip-commands"),
+            action.startsWith("init share-commands")
+                ? OptionalInt.of(Integer.parseInt(arguments[5]))
+                : OptionalInt.empty());
       }
     } catch (ExecutionException | IOException | SQLException | RuntimeException failure) {
       System.err.println(
@@ -70,24 +84,55 @@ public final class SqliteConsumer {
     }
   }
 
-  private void runUntilFailure() throws ExecutionException, InterruptedException {
+  private void runUntilFailure(Path directory, int consumerIndex)
+      throws ExecutionException, InterruptedException {
     ExecutorService threads = Executors.newCachedThreadPool();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopThreads(threads)));
+    Optional<CommandExecutor> executor = startExecutor(directory, consumerIndex);
+    Runnable stop =
+        () -> {
+          stopThreads(threads);
+          executor.ifPresent(CommandExecutor::close);
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop));
     try {
       CompletionService<Void> tasks = new ExecutorCompletionService<>(threads);
+      executor.ifPresent(started -> tasks.submit(() -> started.getTermination().get()));
       consumer.visitGroups(
           group -> {
             var follower = new GroupFollower(consumer, store, group);
             tasks.submit(follower::followGroup);
-            tasks.submit(() -> runCommands(follower));
+            tasks.submit(
+                () ->
+                    executor.isPresent()
+                        ? follower.acknowledgeFinishedBlocks(executor.get())
+                        : runCommands(follower));
           });
       Future<Void> ended = tasks.take();
       if (!threads.isShutdown()) {
         ended.get();
       }
     } finally {
-      stopThreads(threads);
+      stop.run();
     }
+  }
+
+  /** The group decides which instance runs each command, so the database has no part in that. */
+  private Optional<CommandExecutor> startExecutor(Path directory, int consumerIndex) {
+    return store.getSharedConsumer().stream()
+        .mapToObj(shared -> ExecutorOptions.forSharedConsumer(shared).withoutAcknowledgements())
+        .map(
+            options ->
+                CommandExecutor.start(
+                    directory, consumerIndex, options, SqliteConsumer::executeClaimedCommand))
+        .findFirst();
+  }
+
+  private static CommandResult executeClaimedCommand(ClaimedCommand command) throws IOException {
+    printCommand(
+        EffectJson.formatEffect(new Effect.ExternalCommand(command.resource(), command.text()))
+            .put("id", command.id().toString())
+            .put("fencing_token", command.token().toString()));
+    return CommandResult.ofExecuted("printed");
   }
 
   /** Lets each thread finish its running command, or return the one that it has marked. */
@@ -112,13 +157,18 @@ public final class SqliteConsumer {
     }
   }
 
-  /** Stands in for a call to a crane or a gate. */
   private static void executeCommand(EffectStore.Command command) throws IOException {
-    OUTPUT.println(
+    printCommand(
         EffectJson.formatEffect(new Effect.ExternalCommand(command.resource(), command.text()))
             .put("id", command.id()));
+  }
+
+  /** Stands in for a call to a crane or a gate. */
+  private static void printCommand(JsonNode command) throws IOException {
+    OUTPUT.println(command);
     if (OUTPUT.checkError()) {
-      throw new IOException("cannot write command id=" + command.id() + " to standard output");
+      throw new IOException(
+          "cannot write command id=" + command.path("id").asText() + " to standard output");
     }
   }
 }

@@ -38,8 +38,10 @@ import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +61,8 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   private final CertificateVerifier verifier;
   private final FencelineClient client;
   private final LedgerClient ledger;
+  private final Map<Integer, CompletableFuture<List<Principal>>> unreadShards =
+      new ConcurrentHashMap<>();
   private final NettyNode clientNode;
   private final NettyNode node;
   private final StreamConsumer consumer;
@@ -229,10 +233,20 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
         .toList();
   }
 
+  /** Selects a group's record once, so that all reads of a run see the same one. */
+  @Override
+  public List<Principal> listUnreadShards(int group) throws IOException {
+    if (!verifier.getConfig().getProtocolVersion().hasConsumerFailover()) {
+      return RecoveryAccess.super.listUnreadShards(group);
+    }
+    return awaitResult(unreadShards.computeIfAbsent(group, ledger::selectLongestRecord));
+  }
+
   @Override
   public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
     if (ledger.isConsumed(group)) {
-      return Optional.of(awaitResult(ledger.readStatus(group)));
+      listUnreadShards(group);
+      return Optional.of(awaitResult(ledger.readRecordStatus(group)));
     }
     if (GroupAssignments.mayHaveHadShard(verifier.getConfig())) {
       throw new IOException(

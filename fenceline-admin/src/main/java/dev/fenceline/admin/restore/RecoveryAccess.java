@@ -2,6 +2,7 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -81,6 +82,11 @@ public interface RecoveryAccess {
 
   /** Lists the consumers with a signing key in the operator's directory, members or not. */
   List<Principal> listConsumersWithKeys() throws IOException;
+
+  /** Lists the shards that may have delivered more than the record of {@code group} shows. */
+  default List<Principal> listUnreadShards(int group) throws IOException {
+    return GroupAssignments.listShards(getVerifier().getConfig(), group).stream().skip(1).toList();
+  }
 
   /** Returns nothing if the cluster file and its log show no shard that consumed {@code group}. */
   Optional<LedgerStatus> readLedgerStatus(int group) throws IOException;

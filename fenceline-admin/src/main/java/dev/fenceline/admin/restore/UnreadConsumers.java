@@ -25,13 +25,13 @@ final class UnreadConsumers {
         GroupConfigs.listConsumers(config, suspended.getGroup()).stream()
             .map(Principal::ofConsumer)
             .collect(Collectors.partitioningBy(config.listLedgerShards()::contains));
-    consumersByIsShard.getOrDefault(true, List.of()).stream()
-        .skip(1)
+    access
+        .listUnreadShards(suspended.getGroup())
         .forEach(
             shard ->
                 report.addUnreachable(
                     RecoverySource.ofShard(shard),
-                    "only the first shard of a group is asked for its record"));
+                    "its record was not read, and may be longer than the other shard's"));
     consumersByIsShard.getOrDefault(false, List.of()).forEach(report::addApplicationConsumer);
     reportWithdrawnShards(access, suspended, report);
   }

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -266,5 +268,21 @@ record HostList(
       List<String> hosts = principal.role() == Role.COORDINATOR ? coordinators : ledgers;
       return hosts.get(principal.index() % hosts.size());
     };
+  }
+
+  /**
+   * Returns the next host after that of {@code shard}: in another site if there is one, and among
+   * the ledger hosts if there are several.
+   */
+  String placeStandby(Principal shard) {
+    List<String> ledgers = ledgerHosts.isEmpty() ? replicaHosts.reversed() : ledgerHosts;
+    String shardHost = ledgers.get(shard.index() % ledgers.size());
+    List<String> candidates =
+        new ArrayList<>(ledgers.size() > 1 ? ledgers : replicaHosts.reversed());
+    Collections.rotate(candidates, -(shard.index() + 1));
+    return candidates.stream()
+        .filter(host -> !host.equals(shardHost))
+        .min(Comparator.comparing(host -> getSite(host).equals(getSite(shardHost))))
+        .orElse(shardHost);
   }
 }

@@ -63,6 +63,13 @@ final class InitCommand implements Callable<Integer> {
   @Nullable Integer consumerCount;
 
   @Option(
+      names = "--ledger-standbys",
+      negatable = true,
+      description =
+          "Give each ledger shard a standby on another host, numbered after the other consumers. Default: with --hosts.")
+  @Nullable Boolean hasLedgerStandbys;
+
+  @Option(
       names = "--application-consumers",
       paramLabel = "N",
       description =
@@ -143,8 +150,9 @@ final class InitCommand implements Callable<Integer> {
             coordinatorCount,
             Objects.requireNonNullElse(consumerCount, Math.max(1, ledgerHostCount)),
             hasWholeTerminals);
-    int firstPort =
-        basePort == 0 && hosts == null ? FreePorts.findRange(size.getLocalPortCount()) : basePort;
+    boolean hasStandbys = Objects.requireNonNullElse(hasLedgerStandbys, hosts != null);
+    int portCount = size.getLocalPortCount() + (hasStandbys ? 2 * size.consumerCount() : 0);
+    int firstPort = basePort == 0 && hosts == null ? FreePorts.findRange(portCount) : basePort;
     Map<Integer, List<String>> grantedTerminals = new LinkedHashMap<>();
     grants.forEach((index, text) -> grantedTerminals.put(index, List.of(text.split(",", -1))));
     ClusterLayout layout =
@@ -158,6 +166,11 @@ final class InitCommand implements Callable<Integer> {
       layout = layout.withGrants(Principal.ofCoordinator(grant.getKey()), grant.getValue());
     }
     layout = layout.withApplicationConsumers(size.consumerCount(), applicationConsumerCount);
+    if (hasStandbys) {
+      layout =
+          layout.withLedgerStandbys(
+              firstPort, hosts == null ? _ -> ClusterLayout.LOOPBACK_HOST : hosts::placeStandby);
+    }
     return hosts == null ? layout : layout.withSites(hosts::getSite);
   }
 }

@@ -9,13 +9,19 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.gateway.api.RequestJson;
 import dev.fenceline.gateway.api.ResultJson;
+import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.json.JsonFields;
+import dev.fenceline.protocol.wire.CommandAnswer;
+import dev.fenceline.protocol.wire.CommandState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,6 +38,7 @@ import picocli.CommandLine.Parameters;
       DecisionCommand.Abort.class,
       DecisionCommand.Show.class,
       DecisionCommand.Explain.class,
+      DecisionCommand.Commands.class,
       DecisionCommand.Compensate.class
     })
 public final class DecisionCommand {
@@ -154,6 +161,46 @@ public final class DecisionCommand {
       Explanation explanation = client.explainDecision(getDecisionId(client)).join();
       explanation.reasons().forEach(spec.commandLine().getOut()::println);
       return explanation.isUnknown() ? 1 : 0;
+    }
+  }
+
+  @Command(
+      name = "commands",
+      description =
+          "Print what became of a decision's commands on a resource. Exits with 0 if all were executed.")
+  static final class Commands extends NamedDecisionCommand {
+    @Parameters(paramLabel = "RESOURCE", description = "terminal/zone/name")
+    String resource;
+
+    @Option(
+        names = "--wait-ms",
+        paramLabel = "MS",
+        description = "How long to wait for a state other than PENDING. Default: 0.")
+    long waitMs;
+
+    @Override
+    int runCommand(FencelineClient client) throws IOException {
+      Names.checkResource(resource);
+      if (waitMs < 0 || waitMs > Duration.ofDays(1).toMillis()) {
+        throw new IllegalArgumentException("--wait-ms is " + waitMs + "; expected 0 to 86400000");
+      }
+      if (!(client.readOutcome(getDecisionId(client)).join().orElse(null)
+          instanceof Outcome.Committed commit)) {
+        throw new IOException("the decision is not committed, so none of its commands has run");
+      }
+      ClusterDirectory directory = directoryOption.open();
+      try (var ledger =
+          new LedgerClient(directory, selectPrincipal(directory), Duration.ofMillis(timeoutMs))) {
+        CommandAnswer answer =
+            ledger.awaitCommandState(commit, resource, Duration.ofMillis(waitMs)).join();
+        if (answer.getState() == CommandState.COMMAND_NOT_FOUND) {
+          throw new IOException(
+              "the winning branch has no command on resource " + Names.quote(resource));
+        }
+        return printResult(
+            ResultJson.formatCommandAnswer(client.getConfig().getGroup(resource), answer),
+            answer.getState() == CommandState.COMMAND_EXECUTED);
+      }
     }
   }
 

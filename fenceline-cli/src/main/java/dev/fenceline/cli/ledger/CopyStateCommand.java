@@ -4,8 +4,10 @@ import dev.fenceline.cli.Failures;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.LedgerDirectory;
+import dev.fenceline.ledger.ReplicatedShardState;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
+import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
@@ -53,17 +55,24 @@ final class CopyStateCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println(
-            "Only the outages in this shard's own intact data are kept. Check `outages` before you start the shard. To correct them, repeat this command with --set-down or --set-up.");
+            "Only the outages that the group has stored, or else those in this shard's own intact data, are kept. Check `outages` before you start the shard. To correct them, repeat this command with --set-down or --set-up.");
     return 0;
   }
 
   private void copyGroup(ClusterDirectory directory, int group) throws IOException {
+    List<Outage> outageChanges = options.listOutageChanges(directory, group);
     StateCopier.Copy copy =
         NettyClients.readState(
             directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT, TIME_QUERY);
+    FailoverResult replicated;
+    try (var consumer = NettyClients.openConsumer(directory, options.getShard(), _ -> {})) {
+      replicated =
+          ReplicatedShardState.readState(directory.getConfig(), consumer, group, outageChanges)
+              .orElse(FailoverResult.getDefaultInstance());
+    }
     List<Outage> outages =
         new LedgerDirectory(directory, options.getShard())
-            .installCopy(copy, options.listOutageChanges(directory, group));
+            .installCopy(copy, outageChanges, replicated.getState());
     spec.commandLine()
         .getOut()
         .println(

@@ -1,6 +1,8 @@
 package dev.fenceline.cli.ledger;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.PrincipalOption;
 import dev.fenceline.client.ledger.LedgerClient;
@@ -20,6 +22,7 @@ import dev.fenceline.protocol.wire.ResourceQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -65,7 +68,13 @@ public final class ExternalServiceCommand {
       for (var request : requests.entrySet()) {
         try {
           LedgerStatus status = request.getValue().join();
-          printLine(LedgerJson.formatStatus(request.getKey(), status));
+          ObjectNode line = LedgerJson.formatStatus(request.getKey(), status);
+          if (status.hasRole()) {
+            List<Principal> unhealthy = client.listUnhealthyShards(request.getKey()).join();
+            ArrayNode names = line.putArray("unhealthy_shards");
+            unhealthy.forEach(shard -> names.add(shard.toString()));
+          }
+          printLine(line);
           isHealthy &= status.getViolationCount() == 0 && status.getStreamError().isEmpty();
         } catch (CompletionException exception) {
           Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);

@@ -3,9 +3,11 @@ package dev.fenceline.cli.ledger;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.client.delivery.FencingToken;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.EffectJson;
@@ -16,6 +18,7 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
@@ -43,6 +46,14 @@ final class LedgerJson {
             .put("violation_count", status.getViolationCount())
             .put("is_forked", status.hasEvidence())
             .put("stream_error", status.getStreamError());
+    if (status.hasRole()) {
+      LedgerRole role = status.getRole();
+      json.put("shard", Principal.ofConsumer(role.getConsumer()).toString())
+          .put("is_active", role.getIsActive())
+          .put(
+              "fencing_token",
+              new FencingToken(role.getRestartEpoch(), role.getConsumerEpoch()).toString());
+    }
     status.getViolationsList().forEach(json.putArray("violations")::add);
     return addOutages(json, status.getOutagesList());
   }

@@ -6,17 +6,21 @@ import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.HeadKind;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
+import dev.fenceline.ledger.ReplicatedShardState;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,7 +54,7 @@ final class RecoverCommand implements Callable<Integer> {
       names = "--through-sequence",
       paramLabel = "N",
       description =
-          "The last block that the shard may have delivered, or 0 if no shard has delivered any. Default and maximum: the group's head.")
+          "The last block that the shard may have delivered, or 0 if no shard has delivered any. Default and maximum: the last block that a shard has claimed, or the group's head.")
   @Nullable Long throughSequence;
 
   @Option(
@@ -84,7 +88,7 @@ final class RecoverCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println(
-            "Outage changes after kept_sequence are lost. Check `outages` before you start the shard. To correct them, repeat this command with --set-down or --set-up.");
+            "Outage changes after kept_sequence are lost, unless the group has stored them. Check `outages` before you start the shard. To correct them, repeat this command with --set-down or --set-up.");
     return 0;
   }
 
@@ -92,12 +96,24 @@ final class RecoverCommand implements Callable<Integer> {
       ClusterDirectory directory, ConsumerEndpoint consumer, int group) throws IOException {
     long maxSequence = Objects.requireNonNullElse(throughSequence, Long.MAX_VALUE);
     Receipt head = maxSequence == 0 ? null : readHead(consumer, group);
+    List<Outage> outageChanges = options.listOutageChanges(directory, group);
+    boolean skipsCommands = commandPolicy.equals("skip");
+    Optional<FailoverResult> replicated =
+        head == null || head.getIsSuspended()
+            ? Optional.empty()
+            : ReplicatedShardState.readState(directory.getConfig(), consumer, group, outageChanges);
+    long lastSequence = head == null ? 0 : head.getSequence();
+    if (replicated.isPresent()) {
+      long claimedSequence = ReplicatedShardState.getLastClaimedSequence(replicated.get());
+      lastSequence = skipsCommands ? claimedSequence : Math.max(lastSequence, claimedSequence);
+    }
     return new RecoveryRequest(
-        commandPolicy.equals("skip"),
-        head == null ? 0 : Math.min(maxSequence, head.getSequence()),
+        skipsCommands,
+        Math.min(maxSequence, lastSequence),
         head,
         !isRebuild,
-        options.listOutageChanges(directory, group));
+        outageChanges,
+        replicated.orElse(FailoverResult.getDefaultInstance()).getState());
   }
 
   private static Receipt readHead(ConsumerEndpoint consumer, int group) throws IOException {

@@ -49,13 +49,16 @@ abstract class MemberChangeCommand extends ChangeCommand {
     return bundle;
   }
 
-  /** Throws if {@code entry} gives a group a second ledger shard. */
+  /** Throws if {@code entry} gives a group a second ledger shard before the group has claims. */
   void checkSingleShard(ClusterConfig config, ClusterConfig.Member entry) {
+    if (config.getProtocolVersion().hasConsumerFailover()) {
+      return;
+    }
     for (int group : entry.port() == 0 ? List.<Integer>of() : entry.consumedGroups()) {
       for (Principal shard : GroupAssignments.listShards(config, group)) {
         checkUsage(
             shard.equals(getMember()),
-            "group=%d has the ledger shard %s, and a second one would run its commands again; take the group from %2$s first"
+            "group=%d has the ledger shard %s, and a second one would run its commands again; take the group from %2$s first, or run `fenceline cluster finalize-upgrade --version 4` to make this one a standby"
                 .formatted(group, shard));
       }
     }

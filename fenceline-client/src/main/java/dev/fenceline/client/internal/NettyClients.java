@@ -2,10 +2,15 @@ package dev.fenceline.client.internal;
 
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.delivery.ClaimedCommand;
+import dev.fenceline.client.delivery.CommandExecutor;
+import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.client.stream.ExecutorEndpoint;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.protocol.Principal;
@@ -28,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,6 +140,15 @@ public final class NettyClients {
       closeThreads.run();
       throw exception;
     }
+  }
+
+  /** Implements {@link CommandExecutor#start}. */
+  public static CommandExecutor startExecutor(
+      ClusterDirectory directory,
+      Principal principal,
+      ExecutorOptions options,
+      Function<ClaimedCommand, CompletableFuture<CommandResult>> handler) {
+    return new ExecutorEndpoint(openConsumer(directory, principal, fork -> {}), options, handler);
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.internal.query.AppliedParts;
 import dev.fenceline.client.internal.query.BranchParts;
@@ -34,6 +35,7 @@ import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerReply;
 import dev.fenceline.protocol.wire.LedgerRequest;
+import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.LedgerStatusQuery;
 import dev.fenceline.protocol.wire.Outage;
@@ -45,7 +47,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -66,12 +67,16 @@ public final class LedgerClient implements AutoCloseable {
 
   private static final int CLOCK_SAMPLE_COUNT = 8;
 
+  /** With several shards, for one of them. It exceeds the 2 s for which a shard awaits a claim. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(2_500);
+
   private final NettyNode node;
   private final LedgerChannel channel;
   private final ClusterDirectory directory;
 
   private final Duration timeout;
-  private volatile Map<Integer, Principal> shards = Map.of();
+  private final ShardSelector shards = new ShardSelector(this::sendToShard);
+  private final Map<Integer, CompletableFuture<Principal>> recordShards = new ConcurrentHashMap<>();
   private final Map<Principal, CompletableFuture<ClockSample>> clockSamples =
       new ConcurrentHashMap<>();
 
@@ -96,8 +101,8 @@ public final class LedgerClient implements AutoCloseable {
 
     this.timeout = timeout;
     node = new NettyNode(directory, principal);
-    indexShards(getConfig());
-    node.getEnvironment().membership().addListener(this::indexShards);
+    shards.indexShards(getConfig());
+    node.getEnvironment().membership().addListener(shards::indexShards);
     if (replicas == null) {
       // The cluster file may lack a shard, and nothing else would connect to a current process.
       node.fetchChanges();
@@ -107,17 +112,6 @@ public final class LedgerClient implements AutoCloseable {
 
   private ClusterConfig getConfig() {
     return node.getEnvironment().config();
-  }
-
-  private void indexShards(ClusterConfig current) {
-    Map<Integer, Principal> shardsByGroup = new HashMap<>();
-    for (Principal consumer : current.listLedgerShards()) {
-      current
-          .getMember(consumer)
-          .consumedGroups()
-          .forEach(group -> shardsByGroup.putIfAbsent(group, consumer));
-    }
-    shards = shardsByGroup;
   }
 
   /**
@@ -145,7 +139,55 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Returns whether the cluster file assigns {@code group} to a shard of the service. */
   public boolean isConsumed(int group) {
-    return shards.containsKey(group);
+    return !shards.listShards(group).isEmpty();
+  }
+
+  /** Lists those of several shards that could not take over now. A sole shard is not asked. */
+  public CompletableFuture<List<Principal>> listUnhealthyShards(int group) {
+    List<Principal> candidates = shards.listShards(group);
+    if (candidates.size() < 2) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    Duration probeTimeout = timeout.compareTo(ATTEMPT_TIMEOUT) < 0 ? timeout : ATTEMPT_TIMEOUT;
+    return shards
+        .readRoles(group, probeTimeout, role -> {})
+        .thenApply(
+            roles ->
+                candidates.stream()
+                    .filter(
+                        shard ->
+                            !roles
+                                .getOrDefault(shard, LedgerRole.getDefaultInstance())
+                                .getIsHealthy())
+                    .toList());
+  }
+
+  /**
+   * Makes {@link #readRecordStatus} and the record's pages come from the shard that has delivered
+   * the most. Completes with the other shards that have not answered, and so may be further.
+   */
+  public CompletableFuture<List<Principal>> selectLongestRecord(int group) {
+    List<Principal> candidates = shards.listShards(group);
+    if (candidates.size() < 2) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return shards
+        .readRoles(group, timeout, role -> {})
+        .thenApply(
+            roles -> {
+              Principal longest = ShardSelector.findMostAdvanced(roles).orElse(candidates.get(0));
+              recordShards.put(group, CompletableFuture.completedFuture(longest));
+              return candidates.stream()
+                  .filter(shard -> !shard.equals(longest) && !roles.containsKey(shard))
+                  .toList();
+            });
+  }
+
+  /** Like {@link #readStatus}, from the shard whose record this client reads. */
+  public CompletableFuture<LedgerStatus> readRecordStatus(int group) {
+    return sendToRecordShard(
+            group, LedgerRequest.newBuilder().setStatus(LedgerStatusQuery.getDefaultInstance()))
+        .thenApply(LedgerReply::getStatus);
   }
 
   public CompletableFuture<LedgerStatus> readStatus(int group) {
@@ -165,7 +207,8 @@ public final class LedgerClient implements AutoCloseable {
 
   /**
    * Tells whether a committed decision's commands on {@code resource} ran or were refused. The
-   * resource's group says whether they exist, and its failure is a {@link FencelineException}.
+   * resource's group says whether they exist and what applications have reported, and only without
+   * such a consumer does the shard answer. The group's failure is a {@link FencelineException}.
    */
   public CompletableFuture<CommandAnswer> readCommandState(
       String resource, DecisionKey decision, long commitTimestamp) {
@@ -193,6 +236,10 @@ public final class LedgerClient implements AutoCloseable {
               List<Applied> results = AppliedParts.getCompleteResults(group, answer);
               if (results.stream()
                   .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))) {
+                if (answer.getCommandReportsCount() > 0) {
+                  return CompletableFuture.completedFuture(
+                      CommandAnswers.summarizeReports(answer.getCommandReportsList()));
+                }
                 if (getConfig().listLedgerShards().isEmpty()) {
                   return CompletableFuture.failedFuture(new NoExternalServiceException());
                 }
@@ -213,6 +260,25 @@ public final class LedgerClient implements AutoCloseable {
             });
   }
 
+  /**
+   * Like {@link #readCommandState}, but it waits up to {@code waitTime} for a state other than
+   * {@code COMMAND_PENDING}.
+   */
+  public CompletableFuture<CommandAnswer> awaitCommandState(
+      String resource, DecisionKey decision, long commitTimestamp, Duration waitTime) {
+    return CommandAnswers.pollUntilSettled(
+        () -> readCommandState(resource, decision, commitTimestamp), waitTime);
+  }
+
+  /**
+   * Like {@link #awaitCommandState(String, DecisionKey, long, Duration)}, for a commit's outcome.
+   */
+  public CompletableFuture<CommandAnswer> awaitCommandState(
+      Outcome.Committed commit, String resource, Duration waitTime) {
+    return awaitCommandState(
+        resource, commit.decision().toKey(), commit.commitTimestamp(), waitTime);
+  }
+
   /** Fails if the winner has, or may have, a part in {@code group}, which has no result of it. */
   private CompletableFuture<Void> checkNoPart(int group, DecisionKey decision) {
     int homeGroup = getConfig().getGroup(decision.getHome());
@@ -231,8 +297,8 @@ public final class LedgerClient implements AutoCloseable {
 
   /**
    * As the operator, makes the service refuse a resource's commands, or accept them again. The
-   * shard applies the change at once. The future fails unless the group then confirms it within 20
-   * s.
+   * change applies at once on a sole shard, and through the group on several. The future fails
+   * unless the group then confirms it within 20 s.
    */
   public CompletableFuture<LedgerStatus> setOutage(String resource, boolean isDown, String reason) {
     Names.checkResource(resource);
@@ -242,8 +308,12 @@ public final class LedgerClient implements AutoCloseable {
     int group = getConfig().getGroup(resource);
     LedgerRequest.Builder confirmation =
         LedgerRequest.newBuilder().setConfirmOutages(LedgerStatusQuery.getDefaultInstance());
-    return sendRequest(group, LedgerRequest.newBuilder().setSetOutage(outage))
-        .thenCompose(unused -> sendRequest(group, confirmation))
+    LedgerRequest.Builder change = LedgerRequest.newBuilder().setSetOutage(outage);
+    return selectShard(group)
+        .thenCompose(
+            shard ->
+                sendToShard(shard, group, change, timeout)
+                    .thenCompose(unused -> sendToShard(shard, group, confirmation, timeout)))
         .thenCompose(reply -> checkConfirmation(group, outage.build(), reply.getStatus()));
   }
 
@@ -282,13 +352,15 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<Void> readDeliveries(
       int group, long sinceMicros, DeliveryVisitor visitor) {
-    return clockSamples
-        .compute(
-            getShard(group),
-            (shard, known) ->
-                known == null || known.isCompletedExceptionally()
-                    ? sampleClock(group, CLOCK_SAMPLE_COUNT)
-                    : known)
+    return getRecordShard(group)
+        .thenCompose(
+            shard ->
+                clockSamples.compute(
+                    shard,
+                    (unused, known) ->
+                        known == null || known.isCompletedExceptionally()
+                            ? sampleClock(group, CLOCK_SAMPLE_COUNT)
+                            : known))
         .thenCompose(
             clock -> {
               LedgerRecordQuery.Builder query =
@@ -307,10 +379,15 @@ public final class LedgerClient implements AutoCloseable {
   /** Like {@link #reportFork}, to the shard of any group that the evidence suspects. */
   public CompletableFuture<LedgerStatus> reportEvidence(int group, Evidence evidence) {
     Frame frame = Frame.newBuilder().setEvidence(evidence).build();
-    return readStatus(group)
+    // Each answer shows that its shard is connected.
+    return (listShards(group).size() == 1 ? readStatus(group) : listUnhealthyShards(group))
         .thenCompose(
-            status -> {
-              node.execute(() -> node.getConnection(getShard(group)).send(frame));
+            unused -> {
+              node.execute(
+                  () ->
+                      shards
+                          .listShards(group)
+                          .forEach(shard -> node.getConnection(shard).send(frame)));
               return readStatus(group);
             });
   }
@@ -396,7 +473,7 @@ public final class LedgerClient implements AutoCloseable {
   /** Repeats the query until it has all fragments of an oversized first entry. */
   private CompletableFuture<LedgerRecordPage> readRecordPage(
       int group, LedgerRecordQuery query, ByteString fragments) {
-    return sendRequest(
+    return sendToRecordShard(
             group,
             LedgerRequest.newBuilder()
                 .setRecord(query.toBuilder().setFragmentOffset(fragments.size())))
@@ -442,7 +519,7 @@ public final class LedgerClient implements AutoCloseable {
   /** Returns the sample with the shortest round trip among {@code sampleCount} consecutive ones. */
   private CompletableFuture<ClockSample> sampleClock(int group, int sampleCount) {
     long startMicros = getTimeMicros();
-    return sendRequest(
+    return sendToRecordShard(
             group, LedgerRequest.newBuilder().setClock(LedgerClockQuery.getDefaultInstance()))
         .thenCompose(
             reply -> {
@@ -456,23 +533,92 @@ public final class LedgerClient implements AutoCloseable {
             });
   }
 
-  private synchronized CompletableFuture<LedgerReply> sendRequest(
+  /** With several shards, an unanswered request moves to the shard that is selected then. */
+  private CompletableFuture<LedgerReply> sendRequest(int group, LedgerRequest.Builder request) {
+    List<Principal> candidates = listShards(group);
+    return candidates.size() == 1
+        ? sendToShard(candidates.get(0), group, request, timeout)
+        : sendWithFailover(group, request, System.nanoTime() + timeout.toNanos());
+  }
+
+  private CompletableFuture<LedgerReply> sendWithFailover(
+      int group, LedgerRequest.Builder request, long deadlineNanos) {
+    return selectShard(group, deadlineNanos)
+        .thenCompose(
+            shard -> {
+              long remainingNanos = Math.max(1, deadlineNanos - System.nanoTime());
+              Duration attemptTimeout =
+                  Duration.ofNanos(Math.min(remainingNanos, ATTEMPT_TIMEOUT.toNanos()));
+              return sendToShard(shard, group, request, attemptTimeout);
+            })
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof IOException && mayRetry(deadlineNanos)
+                    ? sendWithFailover(group, request, deadlineNanos)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private synchronized boolean mayRetry(long deadlineNanos) {
+    return !isClosed && deadlineNanos - System.nanoTime() > 0;
+  }
+
+  private CompletableFuture<Principal> selectShard(int group, long deadlineNanos) {
+    List<Principal> candidates = listShards(group);
+    if (candidates.size() == 1) {
+      return CompletableFuture.completedFuture(candidates.get(0));
+    }
+    return shards
+        .selectShard(group)
+        .thenCompose(
+            selected -> {
+              if (selected.isPresent()) {
+                return CompletableFuture.completedFuture(selected.get());
+              }
+              return mayRetry(deadlineNanos)
+                  ? selectShard(group, deadlineNanos)
+                  : CompletableFuture.failedFuture(
+                      new IOException(
+                          "none of the external service's shards %s answered within timeout_ms=%d"
+                              .formatted(candidates, timeout.toMillis())));
+            });
+  }
+
+  private CompletableFuture<Principal> selectShard(int group) {
+    return selectShard(group, System.nanoTime() + timeout.toNanos());
+  }
+
+  /** Shards divide their records into different entries, so all pages come from one of them. */
+  private CompletableFuture<Principal> getRecordShard(int group) {
+    if (listShards(group).size() == 1) {
+      return selectShard(group);
+    }
+    return recordShards.compute(
+        group,
+        (unused, known) ->
+            known == null || known.isCompletedExceptionally() ? selectShard(group) : known);
+  }
+
+  private CompletableFuture<LedgerReply> sendToRecordShard(
       int group, LedgerRequest.Builder request) {
+    return getRecordShard(group).thenCompose(shard -> sendToShard(shard, group, request, timeout));
+  }
+
+  private synchronized CompletableFuture<LedgerReply> sendToShard(
+      Principal shard, int group, LedgerRequest.Builder request, Duration requestTimeout) {
     if (isClosed) {
       return CompletableFuture.failedFuture(LedgerChannel.createClosedFailure());
     }
-    Principal shard = getShard(group);
     CompletableFuture<LedgerReply> reply = new CompletableFuture<>();
-    node.execute(() -> channel.sendRequest(shard, request.setGroup(group), timeout, reply));
+    node.execute(() -> channel.sendRequest(shard, request.setGroup(group), requestTimeout, reply));
     return reply.copy();
   }
 
-  private Principal getShard(int group) {
-    Principal shard = shards.get(group);
-    if (shard == null) {
+  private List<Principal> listShards(int group) {
+    List<Principal> candidates = shards.listShards(group);
+    if (candidates.isEmpty()) {
       throw new IllegalArgumentException(describeMissingShard(group));
     }
-    return shard;
+    return candidates;
   }
 
   private static String describeMissingShard(int group) {

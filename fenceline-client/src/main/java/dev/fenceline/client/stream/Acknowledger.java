@@ -10,7 +10,6 @@ import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
-import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.BitSet;
@@ -73,12 +72,8 @@ final class Acknowledger {
   }
 
   void onBlock(StreamBlock block) {
-    for (ByteString result : block.results()) {
-      Result.KindCase kind = StreamBlock.getKind(result);
-      if (kind != Result.KindCase.ACKNOWLEDGED && kind != Result.KindCase.WATERMARK) {
-        significantSequence = block.receipt().getSequence();
-        return;
-      }
+    if (!block.isMaintenance()) {
+      significantSequence = block.receipt().getSequence();
     }
   }
 
@@ -148,12 +143,7 @@ final class Acknowledger {
     awaitedReplicas.set(0, Quorums.GROUP_SIZE);
     Frame frame =
         Frame.newBuilder().setSubmit(Submit.newBuilder().setBatch(signed.batch())).build();
-    int leaderIndex = Quorums.getLeaderIndex(context.getHead(group).getEpoch());
-    if (isBroadcast || !context.getConnection(group, leaderIndex).send(frame)) {
-      for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-        context.getConnection(group, index).send(frame);
-      }
-    }
+    context.sendToLeader(group, frame, isBroadcast);
   }
 
   void onSubmitReply(int replicaIndex, SubmitReply reply) {

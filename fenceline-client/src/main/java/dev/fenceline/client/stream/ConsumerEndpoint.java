@@ -13,6 +13,8 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.FailoverResult;
+import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.Frame;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class ConsumerEndpoint implements EffectConsumer {
   private final IntFunction<Executor> getHandlerExecutor;
   private final Runnable onClose;
   private final StreamConsumer streams;
+  private final CompletableFuture<DeliveryException> failure = new CompletableFuture<>();
 
   // Guarded by this.
   private final Map<Integer, GroupSubscription> subscriptions = new TreeMap<>();
@@ -83,8 +86,30 @@ public final class ConsumerEndpoint implements EffectConsumer {
     return streams;
   }
 
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  /** Completes when the scheduler's thread has failed, or the key is retired. */
+  CompletableFuture<DeliveryException> getFailure() {
+    return failure;
+  }
+
+  /** Like {@link FailoverChannel#submitUpdate}, from any thread. */
+  public CompletableFuture<FailoverResult> submitFailoverUpdate(int group, FailoverUpdate update) {
+    return CompletableFuture.completedFuture(update)
+        .thenComposeAsync(
+            unused -> streams.getFailoverChannel().submitUpdate(group, update),
+            environment.scheduler()::execute);
+  }
+
+  private void recordFailure(DeliveryException.Code code, Throwable cause) {
+    failure.complete(new DeliveryException(code, 0, cause.toString(), null, cause));
+  }
+
   /** Ends every subscription, because the scheduler's thread has thrown {@code cause}. */
   public void failSubscriptions(Throwable cause) {
+    recordFailure(DeliveryException.Code.INTERNAL, cause);
     listSubscriptions()
         .forEach(
             subscription -> subscription.failWithCause(DeliveryException.Code.INTERNAL, cause));
@@ -95,6 +120,7 @@ public final class ConsumerEndpoint implements EffectConsumer {
     synchronized (this) {
       retirement = cause;
     }
+    recordFailure(DeliveryException.Code.PERMISSION_DENIED, cause);
     listSubscriptions()
         .forEach(
             subscription ->

@@ -3,6 +3,7 @@ package dev.fenceline.client.stream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import java.util.List;
@@ -34,5 +35,25 @@ public record StreamBlock(Receipt receipt, ByteString receiptBytes, List<ByteStr
   /** Returns the branches that became visible in this block. {@link AppliedCursor} decodes them. */
   public List<Applied> listApplied() {
     return selectApplied(results).stream().map(result -> parseResult(result).getApplied()).toList();
+  }
+
+  /** Returns whether the block has only results that need no acknowledgement of their own. */
+  boolean isMaintenance() {
+    for (ByteString result : results) {
+      Result.KindCase kind = getKind(result);
+      if (kind != Result.KindCase.ACKNOWLEDGED
+          && kind != Result.KindCase.WATERMARK
+          && kind != Result.KindCase.FAILOVER) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public List<FailoverResult> listFailoverResults() {
+    return results.stream()
+        .filter(result -> getKind(result) == Result.KindCase.FAILOVER)
+        .map(result -> parseResult(result).getFailover())
+        .toList();
   }
 }

@@ -46,6 +46,7 @@ public final class StreamConsumer implements Endpoint {
 
   private final StreamContext context;
   private final Consumer<Fork> onFork;
+  private final FailoverChannel failoverChannel;
   private final long maxUnprovenBytes;
   private final Map<Integer, GroupStream> streams = new TreeMap<>();
   private final List<HeadQuery> headQueries = new ArrayList<>();
@@ -78,6 +79,11 @@ public final class StreamConsumer implements Endpoint {
             new ForkDetector(verifier, this::handleFork, RECEIPT_WINDOW, 0),
             new TreeMap<>(),
             unprovenByteCount);
+    this.failoverChannel = new FailoverChannel(context);
+  }
+
+  public FailoverChannel getFailoverChannel() {
+    return failoverChannel;
   }
 
   /**
@@ -148,6 +154,7 @@ public final class StreamConsumer implements Endpoint {
 
   @Override
   public void onConnected(Connection connection) {
+    failoverChannel.onConnected(connection);
     visitHeadQueries(connection, heads -> heads.onConnected(connection.getPeer().index()));
     GroupStream stream = findStream(connection);
     if (stream != null) {
@@ -157,6 +164,9 @@ public final class StreamConsumer implements Endpoint {
 
   @Override
   public void onFrame(Connection connection, Frame frame) {
+    if (frame.hasSubmitReply()) {
+      failoverChannel.onSubmitReply(connection.getPeer(), frame.getSubmitReply());
+    }
     if (frame.hasStatusReply()) {
       visitHeadQueries(
           connection,

@@ -3,6 +3,7 @@ package dev.fenceline.client.stream;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
@@ -11,6 +12,7 @@ import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Receipt;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,16 @@ record StreamContext(
 
   Connection getConnection(int group, int replicaIndex) {
     return environment.network().getConnection(Principal.ofReplica(group, replicaIndex));
+  }
+
+  /** Sends to all replicas if {@code isBroadcast}, or if the leader is not connected. */
+  void sendToLeader(int group, Frame frame, boolean isBroadcast) {
+    int leaderIndex = Quorums.getLeaderIndex(getHead(group).getEpoch());
+    if (isBroadcast || !getConnection(group, leaderIndex).send(frame)) {
+      for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+        getConnection(group, index).send(frame);
+      }
+    }
   }
 
   /** Returns a random id, so that other users of the same connections cannot collide with it. */

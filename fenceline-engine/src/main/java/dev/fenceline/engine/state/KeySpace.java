@@ -56,6 +56,10 @@ public enum KeySpace {
   NAMED_DECISION(22),
   /** By resource name and the origin of leases that no compensation may restore. */
   VOIDED_ORIGIN(24),
+  /** One row, with number 0. */
+  FAILOVER(28),
+  /** By commit timestamp, a prefix of the branch id and the effect's index. */
+  COMMAND_REPORT(29),
   /** By the last sequence of an interval of blocks, and a key. See {@link ChangeIndex}. */
   CHANGE_INDEX(32),
   /** By home group and commit timestamp: a queued commit that is not in memory. */

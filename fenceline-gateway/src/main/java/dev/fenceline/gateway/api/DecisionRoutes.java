@@ -34,6 +34,9 @@ import java.util.concurrent.TimeUnit;
 public final class DecisionRoutes {
   private static final String LAUNCH_ID_FIELD = "launch_id";
 
+  /** Below the usual idle timeout of a proxy. */
+  private static final long MAX_WAIT_MS = 30_000;
+
   private final FencelineClient client;
   private final LedgerClient ledger;
   private final LaunchRegistry launches;
@@ -315,7 +318,9 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> readCommands(Request request) {
     JsonFields query = request.parseQuery();
-    DecisionId id = parseDecisionId(client, query, "resource");
+    DecisionId id = parseDecisionId(client, query, "resource", "wait_ms");
+    Duration waitTime =
+        Duration.ofMillis(RequestJson.parseBoundedLong(query, "wait_ms", 0, 0, MAX_WAIT_MS));
     String resource = query.getText("resource");
     Names.checkResource(resource);
     return client
@@ -323,8 +328,7 @@ public final class DecisionRoutes {
         .thenCompose(
             outcome -> {
               if (outcome.orElse(null) instanceof Outcome.Committed committed) {
-                return ledger.readCommandState(
-                    resource, committed.decision().toKey(), committed.commitTimestamp());
+                return ledger.awaitCommandState(committed, resource, waitTime);
               }
               throw new Problem(
                   409,
@@ -339,7 +343,9 @@ public final class DecisionRoutes {
                     "NO_SUCH_COMMAND",
                     "the winning branch has no command on resource " + Names.quote(resource));
               }
-              return Response.ofJson(200, ResultJson.formatCommandAnswer(answer));
+              return Response.ofJson(
+                  200,
+                  ResultJson.formatCommandAnswer(client.getConfig().getGroup(resource), answer));
             });
   }
 

@@ -18,11 +18,14 @@ import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.Speculation;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.delivery.CommandId;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommandAnswer;
+import dev.fenceline.protocol.wire.CommandReport;
+import dev.fenceline.protocol.wire.CommandState;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -163,9 +166,13 @@ public final class ResultJson {
     return createObject().put("start", window.start()).put("end", window.end());
   }
 
-  static ObjectNode formatCommandAnswer(CommandAnswer answer) {
+  /** Formats the answer for a resource of {@code group}. */
+  public static ObjectNode formatCommandAnswer(int group, CommandAnswer answer) {
     return createObject()
-        .put("state", answer.getState().name().replace("COMMAND_", ""))
+        .put("state", formatCommandState(answer.getState()))
+        .put("source", answer.getReportsCount() > 0 ? "application" : "ledger")
+        .<ObjectNode>set(
+            "reports", formatList(answer.getReportsList(), report -> formatReport(group, report)))
         .set(
             "refusals",
             formatList(
@@ -174,6 +181,19 @@ public final class ResultJson {
                     createObject()
                         .put("command", refusal.getCommand())
                         .put("reason", refusal.getReason())));
+  }
+
+  private static ObjectNode formatReport(int group, CommandReport report) {
+    return createObject()
+        .put("id", CommandId.fromReport(group, report).toString())
+        .put("command", report.getCommand())
+        .put("state", formatCommandState(report.getState()))
+        .put("result", report.getResult())
+        .put("consumer", report.hasConsumer() ? Integer.valueOf(report.getConsumer()) : null);
+  }
+
+  private static String formatCommandState(CommandState state) {
+    return state.name().replace("COMMAND_", "");
   }
 
   /** Returns the fields that name a committed branch. */

@@ -18,7 +18,9 @@ import dev.fenceline.transport.NettyNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -35,6 +37,9 @@ final class GroupPoller implements AutoCloseable {
   private final ForkDetector forks;
   private boolean hasPolled;
 
+  /** From the last poll, for each group with several shards. */
+  private Map<Integer, CompletableFuture<List<Principal>>> unhealthyShards = Map.of();
+
   /** {@code forks} gets the evidence in each report. */
   GroupPoller(ClusterDirectory directory, Principal principal, ForkDetector forks) {
     this.forks = forks;
@@ -49,6 +54,10 @@ final class GroupPoller implements AutoCloseable {
     Duration timeout =
         REPLY_TIMEOUT.plus(CONNECT_TIME_PER_GROUP.multipliedBy(hasPolled ? 0 : groupCount));
     hasPolled = true;
+    unhealthyShards = new TreeMap<>();
+    for (int group = 0; group < groupCount; group++) {
+      unhealthyShards.put(group, ledgerClient.listUnhealthyShards(group));
+    }
     List<CompletableFuture<GroupReport>> polls =
         IntStream.range(0, groupCount).mapToObj(group -> pollGroup(group, timeout)).toList();
     List<GroupReport> reports = polls.stream().map(CompletableFuture::join).toList();
@@ -59,7 +68,10 @@ final class GroupPoller implements AutoCloseable {
     return reports;
   }
 
-  /** Names this process's own failed connections to each group that has no quorum in its report. */
+  /**
+   * Names this process's own failed connections to each group that has no quorum in its report, and
+   * each ledger shard that could not take over.
+   */
   List<String> listConnectionAlarms(List<GroupReport> reports) {
     Environment environment = node.getEnvironment();
     List<String> alarms = new ArrayList<>();
@@ -72,6 +84,21 @@ final class GroupPoller implements AutoCloseable {
         }
       }
     }
+    Map<String, List<Integer>> groupsByShard = new TreeMap<>();
+    unhealthyShards.forEach(
+        (group, shards) ->
+            shards
+                .join()
+                .forEach(
+                    shard ->
+                        groupsByShard
+                            .computeIfAbsent(shard.toString(), _ -> new ArrayList<>())
+                            .add(group)));
+    groupsByShard.forEach(
+        (shard, groups) ->
+            alarms.add(
+                "%s is down, stalled or recovering, so it is no standby for the groups %s"
+                    .formatted(shard, groups)));
     return alarms;
   }
 

@@ -7,6 +7,7 @@ import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -14,6 +15,8 @@ import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.FailoverResult;
+import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.LedgerAssignment;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerEntryOrBuilder;
@@ -23,6 +26,7 @@ import dev.fenceline.protocol.wire.LedgerStatusOrBuilder;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -37,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The service's state for one group: a deterministic function of the journal's entries. */
 public final class GroupState implements AutoCloseable {
+  private record BlockBranch(long sequence, Applied applied) {}
+
   private static final int MAX_VIOLATION_MESSAGES = 16;
   private static final int PREFETCHED_BRANCH_COUNT = 12;
   private static final int MAX_REFUSALS = 65_536;
@@ -52,6 +58,12 @@ public final class GroupState implements AutoCloseable {
 
   /** The highest commit timestamp of a refusal that is no longer kept. */
   private long evictedRefusalTimestamp;
+
+  /** The branches of the current entry that are prefetched together next. */
+  private final List<BlockBranch> branches = new ArrayList<>(PREFETCHED_BRANCH_COUNT);
+
+  /** The block of the last command that needs a confirmation, or 0 if it precedes the snapshot. */
+  private long lastCommandBlock;
 
   public GroupState() {
     this(new ResourceMap());
@@ -121,16 +133,20 @@ public final class GroupState implements AutoCloseable {
     }
     LedgerEntry.Builder completed = entry.toBuilder().clearBranchIdPrefixes().clearRefusals();
     var refusedCommands = new CommandPacker();
-    List<ByteString> results = listAppliedResults(entry);
-    List<Applied> branches = new ArrayList<>(PREFETCHED_BRANCH_COUNT);
-    for (int index = entry.getRepeatedBranchCount(); index < results.size(); index++) {
-      branches.add(StreamBlock.parseResult(results.get(index)).getApplied());
-      if (branches.size() == PREFETCHED_BRANCH_COUNT || index == results.size() - 1) {
-        resources.prefetchBranches(branches);
-        branches.forEach(applied -> applyBranch(applied, completed, refusedCommands));
-        branches.clear();
-      }
+    // Only an entry of 0.1.0 has results outside blocks.
+    int repeatedCount =
+        applyResults(
+            entry.getSequence(),
+            entry.getResultsList(),
+            entry.getRepeatedBranchCount(),
+            completed,
+            refusedCommands);
+    for (int index = 0; index < entry.getBlocksCount(); index++) {
+      long sequence = entry.getSequence() - (entry.getBlocksCount() - 1 - index);
+      List<ByteString> results = entry.getBlocks(index).getResultsList();
+      repeatedCount = applyResults(sequence, results, repeatedCount, completed, refusedCommands);
     }
+    applyBranches(completed, refusedCommands);
     advancePosition(entry);
     return completed.setPackedRefusals(refusedCommands.encodeCommands()).build();
   }
@@ -157,6 +173,18 @@ public final class GroupState implements AutoCloseable {
   /** Returns the first block whose commands may lack a certified acknowledgement, or 0. */
   public long getFirstUnconfirmedSequence() {
     return status.getFirstUnconfirmedSequence();
+  }
+
+  /** Returns the last block with a command that may lack a certified claim, or 0. */
+  public long getLastUnconfirmedSequence() {
+    if (status.getFirstUnconfirmedSequence() == 0) {
+      return 0;
+    }
+    return lastCommandBlock == 0 ? status.getLastCommandSequence() : lastCommandBlock;
+  }
+
+  public List<Outage> listOutages() {
+    return List.copyOf(outages.values());
   }
 
   public UnverifiedRestore getUnverifiedRestore() {
@@ -317,6 +345,53 @@ public final class GroupState implements AutoCloseable {
     resourceMap.close();
   }
 
+  /** Omits the first {@code repeatedCount} branches, and returns how many remain to omit. */
+  private int applyResults(
+      long blockSequence,
+      List<ByteString> results,
+      int repeatedCount,
+      LedgerEntry.Builder entry,
+      CommandPacker refusedCommands) {
+    int remainingCount = repeatedCount;
+    for (ByteString result : results) {
+      Result.KindCase kind = StreamBlock.getKind(result);
+      if (kind == Result.KindCase.FAILOVER) {
+        applyBranches(entry, refusedCommands);
+        adoptSharedOutages(StreamBlock.parseResult(result).getFailover());
+      } else if (kind == Result.KindCase.APPLIED && remainingCount > 0) {
+        remainingCount--;
+      } else if (kind == Result.KindCase.APPLIED) {
+        branches.add(new BlockBranch(blockSequence, StreamBlock.parseResult(result).getApplied()));
+        if (branches.size() == PREFETCHED_BRANCH_COUNT) {
+          applyBranches(entry, refusedCommands);
+        }
+      }
+    }
+    return remainingCount;
+  }
+
+  private void applyBranches(LedgerEntry.Builder entry, CommandPacker refusedCommands) {
+    if (!branches.isEmpty()) {
+      resources.prefetchBranches(branches.stream().map(BlockBranch::applied).toList());
+      branches.forEach(branch -> applyBranch(branch, entry, refusedCommands));
+      branches.clear();
+    }
+  }
+
+  private void adoptSharedOutages(FailoverResult result) {
+    FailoverState state = result.getState();
+    if (state.getSharedConsumer() == CommandCursors.LEDGER_CONSUMER
+        && result.getHasReplacedOutages()
+        && state.getOutages().getIsShared()
+        && !recoveries.hasAdoptedOutages(state)) {
+      outages.clear();
+      state
+          .getOutages()
+          .getOutagesList()
+          .forEach(outage -> outages.put(outage.getResource(), outage));
+    }
+  }
+
   private void advancePosition(LedgerEntry entry) {
     if (entry.getPosition().isEmpty() && status.hasRewind()) {
       status.getRewindBuilder().setSequence(entry.getSequence());
@@ -331,7 +406,8 @@ public final class GroupState implements AutoCloseable {
   }
 
   private void applyBranch(
-      Applied applied, LedgerEntry.Builder entry, CommandPacker refusedCommands) {
+      BlockBranch branch, LedgerEntry.Builder entry, CommandPacker refusedCommands) {
+    Applied applied = branch.applied();
     entry.addBranchIdPrefixes(LedgerClient.getPrefix(applied.getBranchId()));
     ResourceTable.Observer observer =
         new ResourceTable.Observer() {
@@ -346,7 +422,7 @@ public final class GroupState implements AutoCloseable {
           @Override
           public void onEffect(LedgerResource resource, EffectCursor cursor) {
             if (cursor.getOperation() == EffectCursor.EXTERNAL_COMMAND) {
-              runCommand(applied, resource.getName(), cursor, entry, refusedCommands);
+              runCommand(branch, resource.getName(), cursor, entry, refusedCommands);
             }
           }
         };
@@ -354,11 +430,12 @@ public final class GroupState implements AutoCloseable {
   }
 
   private void runCommand(
-      Applied applied,
+      BlockBranch branch,
       String resource,
       EffectCursor cursor,
       LedgerEntry.Builder entry,
       CommandPacker refusedCommands) {
+    Applied applied = branch.applied();
     if (entry.getSkippedDecisionsCount() > 0
         && entry.getSkippedDecisionsList().contains(applied.getDecision())) {
       recoveries.onReservedCommandSkipped(applied.getDecision(), applied.getCommitTimestamp());
@@ -370,6 +447,7 @@ public final class GroupState implements AutoCloseable {
     }
     if (entry.getNeedsConfirmation()) {
       status.setLastCommandSequence(entry.getSequence());
+      lastCommandBlock = branch.sequence();
       if (status.getFirstUnconfirmedSequence() == 0) {
         status.setFirstUnconfirmedSequence(entry.getSequence());
       }

@@ -5,6 +5,7 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.Receipt;
@@ -28,7 +29,7 @@ public final class Recoveries {
   private final List<LedgerRecovery.Builder> recoveries = new ArrayList<>();
 
   /** Returns whether blocks may follow that were delivered before the journal was lost. */
-  private boolean isInProgress() {
+  public boolean isInProgress() {
     return !recoveries.isEmpty() && !recoveries.getLast().getIsComplete();
   }
 
@@ -138,6 +139,17 @@ public final class Recoveries {
   private long getLastEpoch() {
     long endEpoch = recoveries.getLast().getEndEpoch();
     return endEpoch == 0 ? Long.MAX_VALUE : endEpoch - 1;
+  }
+
+  /** Returns whether the last recovery has adopted the outages of {@code state}, or later ones. */
+  boolean hasAdoptedOutages(FailoverState state) {
+    if (recoveries.isEmpty()) {
+      return false;
+    }
+    LedgerRecovery.Builder recovery = recoveries.getLast();
+    return state.getRestartEpoch() != recovery.getOutageRestartEpoch()
+        ? state.getRestartEpoch() < recovery.getOutageRestartEpoch()
+        : state.getOutages().getSequence() <= recovery.getOutageSequence();
   }
 
   boolean isSkippingCommands() {

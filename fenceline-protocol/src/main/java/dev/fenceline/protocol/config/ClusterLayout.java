@@ -155,6 +155,31 @@ public record ClusterLayout(
   }
 
   /**
+   * Adds a standby for each ledger shard, numbered after the other consumers.
+   *
+   * @param getHost returns the standby's host for a shard
+   */
+  public ClusterLayout withLedgerStandbys(int basePort, Function<Principal, String> getHost) {
+    var ports = new PortAllocator(basePort);
+    members.values().forEach(ports::reservePorts);
+    List<Principal> consumers =
+        members.keySet().stream()
+            .filter(member -> member.role() == Principal.Role.CONSUMER)
+            .toList();
+    Map<Principal, Member> newMembers = new LinkedHashMap<>(members);
+    int index = consumers.size();
+    for (Principal consumer : consumers) {
+      Member shard = Objects.requireNonNull(members.get(consumer));
+      if (shard.port() != 0) {
+        newMembers.put(
+            Principal.ofConsumer(index++),
+            createServer(getHost.apply(consumer), ports, shard.consumedGroups()));
+      }
+    }
+    return new ClusterLayout(groupCount, newMembers, terminals);
+  }
+
+  /**
    * Gives terminals single groups, disjoint ranges of groups, or pairs if there are too few for
    * ranges.
    */
@@ -211,6 +236,11 @@ public record ClusterLayout(
 
     PortAllocator(int basePort) {
       this.basePort = basePort;
+    }
+
+    void reservePorts(Member member) {
+      int lastPort = Math.max(member.port(), member.metricsPort());
+      portCounts.merge(member.host(), Math.max(0, lastPort - basePort + 1), Math::max);
     }
 
     int allocatePort(String host) {

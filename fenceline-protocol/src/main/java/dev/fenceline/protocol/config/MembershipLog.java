@@ -271,7 +271,7 @@ public final class MembershipLog {
     return retiredMask;
   }
 
-  MembershipLog truncateTo(int generation) {
+  public MembershipLog truncateTo(int generation) {
     return generation == changes.size()
         ? this
         : createEmpty(initialVersion).appendChanges(changes.subList(0, generation));

@@ -152,19 +152,23 @@ final class SubmitService {
       }
       PendingBatch pending = admitBatch(source, batch, Submit.getDefaultInstance(), true);
       if (!results.getIsUrgent()) {
-        pending.isLingering = true;
-        if (lingerTimer == null) {
-          lingerTimer =
-              environment
-                  .scheduler()
-                  .schedule(
-                      TimeUnit.MILLISECONDS.toNanos(
-                          environment.config().getSetting(Setting.FINALIZE_LINGER_MS)),
-                      this::endLinger);
-        }
+        startLinger(pending);
       }
     } catch (RefusalException | IllegalArgumentException _) {
       refusalCount++;
+    }
+  }
+
+  private void startLinger(PendingBatch pending) {
+    pending.isLingering = true;
+    if (lingerTimer == null) {
+      lingerTimer =
+          environment
+              .scheduler()
+              .schedule(
+                  TimeUnit.MILLISECONDS.toNanos(
+                      environment.config().getSetting(Setting.FINALIZE_LINGER_MS)),
+                  this::endLinger);
     }
   }
 
@@ -293,6 +297,14 @@ final class SubmitService {
     // A follower times what it forwards, so a client's announced flush must not delay it.
     pending.isUrgent = submit.getIsUrgent() || (isForwarded && source.isReplicaOf(self.group()));
     pool.addBatch(pending);
+    // Claims and reports wait for a block of commits, so that they add none under load.
+    if (!isForwarded
+        && consensus.isLeader()
+        && batch.sender().role() == Principal.Role.CONSUMER
+        && batch.requests().stream()
+            .allMatch(parsed -> parsed.getKind() == Request.KindCase.FAILOVER)) {
+      startLinger(pending);
+    }
     if (submit.getNextFlushUs() != 0 && !isForwarded && consensus.isLeader()) {
       pool.recordFlush(pending, Integer.toUnsignedLong(submit.getNextFlushUs()) * 1000);
     }

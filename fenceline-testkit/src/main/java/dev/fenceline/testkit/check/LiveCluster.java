@@ -120,7 +120,7 @@ final class LiveCluster implements ClusterAccess, AutoCloseable {
 
   @Override
   public LedgerStatus readLedgerStatus(int group) throws IOException, InterruptedException {
-    return Tasks.awaitResult(ledger.readStatus(group));
+    return Tasks.awaitResult(ledger.readRecordStatus(group));
   }
 
   @Override

@@ -114,6 +114,10 @@ public record ClusterPlan(
   }
 
   ClusterConfig createConfig() {
+    return createConfig(1);
+  }
+
+  ClusterConfig createConfig(int consumerCount) {
     List<Integer> groups = IntStream.range(0, groupCount).boxed().toList();
     Map<Principal, ClusterConfig.Member> members = new LinkedHashMap<>();
     Map<String, Integer> zones = new HashMap<>();
@@ -126,7 +130,9 @@ public record ClusterPlan(
     for (int index = 0; index < coordinatorCount; index++) {
       addMember(members, Principal.ofCoordinator(index), Set.of(TERMINAL), List.of());
     }
-    addMember(members, Principal.ofConsumer(0), Set.of(), groups);
+    for (int index = 0; index < consumerCount; index++) {
+      addMember(members, Principal.ofConsumer(index), Set.of(), groups);
+    }
     addMember(members, Principal.OPERATOR, Set.of(), List.of());
     settings.forEach(Setting::checkValue);
     return new ClusterConfig(

@@ -35,6 +35,7 @@ final class RestoreSimulation {
   private final RestoreWorkload workload;
   private final MembershipOperator membership;
   private final RecoveryOperator operator;
+  private final @Nullable ExecutorWorkload executors;
   private final List<Integer> groups;
   private final List<SimulatedBackups> backups = new ArrayList<>();
   private final Map<String, Long> counts = new TreeMap<>();
@@ -46,7 +47,8 @@ final class RestoreSimulation {
         PlanGenerator.drawPlan(sampler, SwarmProfile.RESTORE)
             .withInitialVersion(
                 sampler.drawPercent(25) ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
-    cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
+    int executorCount = Simulation.hasExecutors(seed) ? ExecutorWorkload.INSTANCE_COUNT : 0;
+    cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput, executorCount);
     cluster.getTrace().recordEvent(() -> SwarmProfile.RESTORE + " " + plan);
     oracle = new RestoreOracle(cluster.getConfig(), cluster.getMonitor().getViolations());
     cluster.getMonitor().setRestoreOracle(oracle);
@@ -58,6 +60,10 @@ final class RestoreSimulation {
     for (int group : groups) {
       backups.add(new SimulatedBackups(cluster, sampler, oracle, group));
     }
+    executors =
+        executorCount == 0
+            ? null
+            : new ExecutorWorkload(cluster, new RandomSampler(random.split()), this::countEvent);
   }
 
   SimulatedCluster getCluster() {
@@ -97,6 +103,9 @@ final class RestoreSimulation {
     runWorkload();
     repairParts(directory);
     checkSettledState();
+    if (executors != null) {
+      executors.checkFinalState(oracle::getChain);
+    }
   }
 
   /** A consumer with a port is a shard, whose record an acceptance reads. */
@@ -131,6 +140,9 @@ final class RestoreSimulation {
   private void runWorkload() {
     long durationNanos = sampler.drawNanos(300, 1_500);
     workload.scheduleOperations(sampler.selectOne(10, 20, 40), durationNanos);
+    if (executors != null) {
+      executors.scheduleFaults(durationNanos);
+    }
     Runnable repairFaults = scheduleFaults(durationNanos);
     for (SimulatedBackups group : backups) {
       for (int index = 0; index < 2; index++) {

@@ -57,8 +57,14 @@ public final class SimulatedCluster {
 
   /** Starts every node. {@code traceOutput} receives a line for each event. */
   public SimulatedCluster(ClusterPlan plan, long seed, @Nullable Consumer<String> traceOutput) {
+    this(plan, seed, traceOutput, 0);
+  }
+
+  /** Also registers {@code executorCount} consumers, whose nodes the caller creates. */
+  SimulatedCluster(
+      ClusterPlan plan, long seed, @Nullable Consumer<String> traceOutput, int executorCount) {
     this.plan = plan;
-    config = plan.createConfig();
+    config = plan.createConfig(1 + executorCount);
     membership = new Membership(config);
     random = new SplittableRandom(seed);
     trace = new Trace(queue, traceOutput);

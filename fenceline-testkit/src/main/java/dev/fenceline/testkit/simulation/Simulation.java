@@ -42,6 +42,8 @@ public final class Simulation {
   private final Workload workload;
   private final @Nullable SnapshotWorkload snapshots;
   private final @Nullable ReplanningWorkload replanning;
+  private final @Nullable ExecutorWorkload executors;
+  private final Map<String, Long> executorCounts = new TreeMap<>();
   private final FaultSchedule faults;
   private final boolean replacesKeys;
   private final boolean switchesVersion;
@@ -58,7 +60,8 @@ public final class Simulation {
     ClusterPlan plan =
         PlanGenerator.drawPlan(sampler, profile)
             .withInitialVersion(switchesVersion ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
-    cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
+    int executorCount = hasExecutors(seed) ? ExecutorWorkload.INSTANCE_COUNT : 0;
+    cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput, executorCount);
     cluster.getTrace().recordEvent(() -> profile + " " + plan);
     workload = new Workload(cluster, new RandomSampler(random.split()), profile);
     faults = new FaultSchedule(cluster, new RandomSampler(random.split()), profile);
@@ -70,6 +73,18 @@ public final class Simulation {
         seed % 13 < 3 ? new SnapshotWorkload(cluster, new RandomSampler(random.split())) : null;
     replanning =
         seed % 13 >= 10 ? new ReplanningWorkload(cluster, new RandomSampler(random.split())) : null;
+    executors =
+        executorCount == 0
+            ? null
+            : new ExecutorWorkload(
+                cluster,
+                new RandomSampler(random.split()),
+                name -> executorCounts.merge(name, 1L, Long::sum));
+  }
+
+  /** 17 is coprime to the other periods. */
+  static boolean hasExecutors(long seed) {
+    return seed % 17 >= 14;
   }
 
   /** Runs one seed on the calling thread. {@code traceOutput} receives a line for each event. */
@@ -128,6 +143,9 @@ public final class Simulation {
       replanning.scheduleOperations(isLong ? 20 : 8, durationNanos);
     }
     faults.scheduleFaults(durationNanos);
+    if (executors != null) {
+      executors.scheduleFaults(durationNanos);
+    }
     if (replacesKeys || switchesVersion) {
       scheduleChanges(durationNanos);
     }
@@ -139,6 +157,9 @@ public final class Simulation {
     cluster.getMonitor().checkFinalState();
     if (replanning != null) {
       replanning.checkFinalState();
+    }
+    if (executors != null) {
+      executors.checkFinalState(cluster.getMonitor().getState()::getChain);
     }
     CompletableFuture<ResourceState> read = workload.startFinalRead();
     cluster.runUntil(
@@ -163,7 +184,7 @@ public final class Simulation {
 
   private Map<String, Long> countEvents() {
     CommittedState state = cluster.getMonitor().getState();
-    Map<String, Long> counts = new TreeMap<>();
+    Map<String, Long> counts = new TreeMap<>(executorCounts);
     counts.put("events", cluster.getQueue().getExecutedCount());
     counts.put("simulated_ms", cluster.getQueue().getNowNanos() / 1_000_000);
     counts.put("membership_changes", (long) cluster.getMembership().getConfig().getGeneration());

@@ -44,8 +44,13 @@ final class Scenario {
   private Certificate lastCertificate;
 
   Scenario(ClusterPlan plan) {
+    this(plan, 0);
+  }
+
+  Scenario(ClusterPlan plan, int executorCount) {
     cluster =
-        new SimulatedCluster(plan, 1, Boolean.getBoolean("trace") ? System.out::println : null);
+        new SimulatedCluster(
+            plan, 1, Boolean.getBoolean("trace") ? System.out::println : null, executorCount);
     cluster.runFor(Duration.ofMillis(100));
   }
 

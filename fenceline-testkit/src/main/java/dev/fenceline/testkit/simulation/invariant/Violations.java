@@ -47,6 +47,8 @@ public final class Violations {
     KNOWN_OUTCOME,
     /** After a restore, no effect applies or is delivered twice, even in a repair. */
     AT_MOST_ONCE,
+    /** A command runs unless a lost instance may have started it, and its result is true. */
+    COMMAND_FAILOVER,
     /** After a restore, each part of a commit is applied or named as missing. */
     NAMED_LOSS,
     /** After the faults end, every request finishes and the replicas converge. */

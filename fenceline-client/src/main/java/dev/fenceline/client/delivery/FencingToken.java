@@ -1,0 +1,20 @@
+package dev.fenceline.client.delivery;
+
+/**
+ * Orders the instances that have been active for one shared consumer in one group. Equipment that
+ * refuses a token below the highest one that it has seen refuses a paused instance's late commands.
+ */
+public record FencingToken(long restartEpoch, long consumerEpoch)
+    implements Comparable<FencingToken> {
+  @Override
+  public int compareTo(FencingToken other) {
+    return restartEpoch != other.restartEpoch
+        ? Long.compare(restartEpoch, other.restartEpoch)
+        : Long.compare(consumerEpoch, other.consumerEpoch);
+  }
+
+  @Override
+  public String toString() {
+    return restartEpoch + ":" + consumerEpoch;
+  }
+}

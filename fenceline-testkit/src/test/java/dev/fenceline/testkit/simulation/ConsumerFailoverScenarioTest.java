@@ -1,0 +1,232 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.delivery.ClaimedCommand;
+import dev.fenceline.client.delivery.CommandResult;
+import dev.fenceline.client.delivery.ExecutorOptions;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.CommandReport;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.testkit.byzantine.Behavior;
+import dev.fenceline.testkit.byzantine.FaultyBehavior;
+import dev.fenceline.testkit.simulation.invariant.CommandOracle;
+import dev.fenceline.testkit.simulation.invariant.CommandOracle.ChainCommand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Two instances of a shared consumer, and equipment whose commands a test completes. */
+final class ConsumerFailoverScenarioTest {
+  private static final Duration TAKEOVER_LIMIT = Duration.ofSeconds(10);
+  private static final ExecutorOptions OPTIONS =
+      ExecutorOptions.forSharedConsumer(1).withMaxClaimedCommands(2);
+
+  private Scenario scenario;
+  private SimulatedCluster cluster;
+  private ExecutorNode first;
+  private ExecutorNode second;
+  private final List<ClaimedCommand> started = new ArrayList<>();
+  private final List<CompletableFuture<CommandResult>> heldCommands = new ArrayList<>();
+  private boolean holdsCommands;
+
+  @Test
+  void runsEveryUnclaimedCommandAfterAPowerLoss() {
+    startInstances(ClusterPlan.createDefault(1));
+    holdsCommands = true;
+    scenario.commitCommands(0, 5, Duration.ofMillis(50));
+    first.cutPower();
+    holdsCommands = false;
+
+    cluster.runUntil(TAKEOVER_LIMIT, "the standby runs the rest", () -> started.size() == 4);
+    assertThat(started)
+        .map(ClaimedCommand::text)
+        .containsExactly("command-0", "command-2", "command-3", "command-4");
+    assertThat(started.get(1).token()).isGreaterThan(started.get(0).token());
+    assertThat(readFinalStates())
+        .containsExactly("UNKNOWN", "UNKNOWN", "EXECUTED", "EXECUTED", "EXECUTED");
+  }
+
+  @Test
+  void replacesUnknownByTheReportsOfAnInstanceThatReturns() {
+    startInstances(ClusterPlan.createDefault(1));
+    holdsCommands = true;
+    scenario.commitCommands(0, 3, Duration.ofMillis(50));
+    first.getProcess().pause();
+    holdsCommands = false;
+    assertThat(readFinalStates()).containsExactly("UNKNOWN", "UNKNOWN", "EXECUTED");
+
+    first.getProcess().resume();
+    cluster.runFor(Duration.ofSeconds(2));
+    heldCommands.getFirst().complete(CommandResult.ofFailed("hoist fault"));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(readFinalStates()).containsExactly("FAILED", "REFUSED", "EXECUTED");
+    assertThat(started).hasSize(2);
+    assertThat(first.isActive(0)).isFalse();
+  }
+
+  @Test
+  void keepsTheFirstDefiniteReport() {
+    startInstances(ClusterPlan.createDefault(1));
+    scenario.commitCommands(0, 1, Duration.ofMillis(200));
+    for (CommandResult later :
+        List.of(CommandResult.ofUnknown(""), CommandResult.ofRefused("no"))) {
+      scenario.awaitResult(second.getExecutor().reportResult(started.getFirst().id(), later));
+    }
+
+    CommandReport report = readReport(listCommands().getFirst());
+    assertThat(report.getState()).isEqualTo(CommandState.COMMAND_EXECUTED);
+    assertThat(report.getResult()).isEqualTo("done");
+    assertThat(report.getConsumer()).isOne();
+  }
+
+  @Test
+  void keepsItsEpochDuringALongCommandAndAnOutageOfTheGroup() {
+    startInstances(ClusterPlan.createDefault(1));
+    holdsCommands = true;
+    scenario.commitCommands(0, 1, Duration.ofSeconds(15));
+    assertThat(readReport(listCommands().getFirst()).getState())
+        .isEqualTo(CommandState.COMMAND_PENDING);
+    List<ReplicaNode> lost = cluster.listReplicas(0).subList(0, 3);
+    lost.forEach(Node::kill);
+    cluster.runFor(Duration.ofSeconds(12));
+    lost.forEach(Node::start);
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(first.isActive(0)).isTrue();
+    assertThat(second.isActive(0)).isFalse();
+  }
+
+  @Test
+  void handsOverAtOnceWhenItIsClosed() {
+    startInstances(ClusterPlan.createDefault(1));
+    scenario.commitCommands(0, 2, Duration.ZERO);
+    scenario.awaitResult(first.getExecutor().startClosing());
+    scenario.commitCommands(0, 2, Duration.ZERO);
+
+    cluster.runUntil(
+        Duration.ofMillis(500), "the standby runs the rest", () -> started.size() == 4);
+    assertThat(readFinalStates()).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void takesOverInTimeAlthoughTheLeaderLies() {
+    var liar =
+        new FaultyBehavior(Set.of(Behavior.FALSE_REPLIES, Behavior.REPLAY), Set.of(), 50_000);
+    startInstances(
+        ClusterPlan.createDefault(1)
+            .withLiar(Principal.ofReplica(0, 0), liar)
+            .withLiar(Principal.ofReplica(0, 1), liar));
+    scenario.commitCommands(0, 3, Duration.ofMillis(100));
+    readFinalStates();
+    first.kill();
+    scenario.commitCommands(0, 3, Duration.ZERO);
+
+    cluster.runUntil(TAKEOVER_LIMIT, "the standby runs the rest", () -> started.size() == 6);
+    assertThat(started).map(ClaimedCommand::id).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void addsNoBlockToAnIdleGroup() {
+    startInstances(ClusterPlan.createDefault(1));
+    scenario.commitCommands(0, 1, Duration.ofSeconds(10));
+    int blockCount = getChain().size();
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(getChain()).hasSize(blockCount);
+  }
+
+  @Test
+  void waitsForTheSwitchToVersion4() {
+    createInstances(ClusterPlan.createDefault(1).withInitialVersion(ProtocolVersion.V3));
+    first.start();
+    scenario.commitCommands(0, 1, Duration.ofSeconds(1));
+    assertThat(first.getExecutor().getStatus(0).stallCause())
+        .get()
+        .asString()
+        .contains("finalize-upgrade");
+    assertThat(started).isEmpty();
+
+    new MembershipOperator(cluster)
+        .submitChange(MembershipChanges.createVersionChange(ProtocolVersion.V4));
+    cluster.runUntil(Scenario.TIMEOUT, "the command starts", () -> started.size() == 1);
+  }
+
+  @Test
+  void sharesTheBlocksOfCommitsAtTheDesignLoad() {
+    createInstances(ClusterPlan.createDefault(1));
+    first.start();
+    second.start();
+    cluster.runFor(Duration.ofSeconds(1));
+    int firstIndex = getChain().size();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int count = 0; count < 750; count++) {
+      var _ = scenario.startCommand(count % 3);
+      cluster.runFor(Duration.ofNanos((long) (random.nextExponential() * 1e9 / 150)));
+    }
+    List<BlockResults> blocks = getChain().subList(firstIndex, getChain().size());
+
+    assertThat(blocks.stream().filter(ConsumerFailoverScenarioTest::hasOnlyUpdates).count())
+        .isLessThan(blocks.size() / 20);
+  }
+
+  private static boolean hasOnlyUpdates(BlockResults block) {
+    return block.getResultsCount() > 0
+        && block.getResultsList().stream()
+            .allMatch(result -> StreamBlock.getKind(result) == Result.KindCase.FAILOVER);
+  }
+
+  private void createInstances(ClusterPlan plan) {
+    scenario = new Scenario(plan, 2);
+    cluster = scenario.cluster;
+    first = new ExecutorNode(cluster, Principal.ofConsumer(1), OPTIONS, this::startCommand);
+    second = new ExecutorNode(cluster, Principal.ofConsumer(2), OPTIONS, this::startCommand);
+  }
+
+  private void startInstances(ClusterPlan plan) {
+    createInstances(plan);
+    first.start();
+    cluster.runUntil(Scenario.TIMEOUT, "the first instance is active", () -> first.isActive(0));
+    second.start();
+  }
+
+  private CompletableFuture<CommandResult> startCommand(
+      Scheduler scheduler, ClaimedCommand command) {
+    started.add(command);
+    if (!holdsCommands) {
+      return CompletableFuture.completedFuture(CommandResult.ofExecuted("done"));
+    }
+    heldCommands.add(new CompletableFuture<>());
+    return heldCommands.getLast();
+  }
+
+  private List<BlockResults> getChain() {
+    return cluster.getMonitor().getState().getChain(0);
+  }
+
+  private List<ChainCommand> listCommands() {
+    return CommandOracle.listCommands(0, getChain());
+  }
+
+  private CommandReport readReport(ChainCommand command) {
+    return ExecutorWorkload.readReport(cluster, command);
+  }
+
+  private List<String> readFinalStates() {
+    cluster.runUntil(
+        TAKEOVER_LIMIT, "the commands are finished", () -> CommandOracle.isFinished(getChain()));
+    return listCommands().stream()
+        .map(command -> readReport(command).getState().name().replace("COMMAND_", ""))
+        .toList();
+  }
+}
