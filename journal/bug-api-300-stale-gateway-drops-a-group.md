@@ -17,3 +17,8 @@ A stream without a snapshot ends with an error once its selection gains an origi
 | --- | --- | --- | --- |
 | A snapshot of all terminals got `PERMISSION_DENIED`. | The client learned the grant before the group applied it. | The barrier repeats while the client's own log has the grant. | `waitsForAGroupThatHasYetToApplyANewTerminal` |
 | An open page token got `INVALID_ARGUMENT`. | One checksum covered the query and its expansion. | The expansion has its own, and a mismatch is `SNAPSHOT_EXPIRED`. | `expiresAPageTokenOnceThePrefixSelectsAnotherTerminal` |
+
+## A rotated key ended a watch (api-303)
+
+The gateway's subscriptions failed before the gateway stopped, with the final `PERMISSION_DENIED`, so the Python client did not fail over.
+`StreamFailures` now reports a retired key as a stopping gateway. The test is `StreamFailuresTest`.

@@ -2,6 +2,7 @@ package dev.fenceline.gateway.effects;
 
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.gateway.http.Problem;
+import dev.fenceline.protocol.config.ConfigException;
 import java.util.concurrent.CompletionException;
 
 /** Maps the failure of a subscription or of a head query to what a reader gets. */
@@ -12,6 +13,10 @@ final class StreamFailures {
     Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
     if (!(cause instanceof DeliveryException failure)) {
       return Problem.fromFailure(exception);
+    }
+    if (failure.getCause() instanceof ConfigException) {
+      // The gateway's own key is retired, so another gateway can continue the stream.
+      return Problem.createStopping();
     }
     String code = failure.getCode().name();
     String detail = String.valueOf(failure.getMessage()).substring(code.length() + 2);
