@@ -1,5 +1,10 @@
 package dev.fenceline.server.storage.rocks;
 
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.SstPartitionerFactory;
+import java.util.Properties;
+import java.util.Objects;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,6 +30,18 @@ final class RocksOptions implements AutoCloseable {
   /** Above the size at which {@link Database} flushes, so that RocksDB rarely does so itself. */
   private static final long WRITE_BUFFER_BYTES = 96 << 20;
 
+  /**
+   * Below the launcher's MALLOC_MMAP_THRESHOLD_, so that a memtable reuses the memory of the last
+   * one. Mapped blocks would cost a page fault for every 4 KiB written.
+   */
+  private static final long ARENA_BLOCK_BYTES = 256 << 10;
+
+  /**
+   * RocksDB rewrites a last-level table once the views that were open during its compaction close.
+   * After this delay, the next compaction has usually replaced the table.
+   */
+  private static final Duration STATE_REWRITE_DELAY = Duration.ofMinutes(10);
+
   private static final long MIN_STATE_BLOB_BYTES = 1 << 10;
 
   /** The trigger of a compaction for each replica index, so that few coincide in a group. */
@@ -40,6 +57,7 @@ final class RocksOptions implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
   private final CompressionOptions outboxCompression =
       new CompressionOptions().setLevel(1).setEnabled(true);
+  private final SstPartitionerFactory keySpacePartitioner = new SstPartitionerFixedPrefixFactory(1);
   private final DBOptions databaseOptions;
   private final ColumnFamilyOptions stateOptions;
   private final ColumnFamilyOptions outboxOptions;
@@ -72,7 +90,10 @@ final class RocksOptions implements AutoCloseable {
             .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(3);
     stateOptions =
-        createFamilyOptions()
+        createFamilyOptions(STATE_REWRITE_DELAY)
+            // Collecting a blob file rewrites each table that refers to it, several times in a row.
+            // So no table mixes lease pages with decisions. See journal/compaction-cost.md.
+            .setSstPartitionerFactory(keySpacePartitioner)
             // Each compaction of level 0 rewrites most of the next level, so it should be rare.
             .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNTS.get(replicaIndex))
             .setLevel0SlowdownWritesTrigger(36)
@@ -93,7 +114,7 @@ final class RocksOptions implements AutoCloseable {
     // Results collect uncompressed in the level above the last. From there each is compressed once,
     // with its neighbors, into a table that only pruning rewrites. See journal/disk-footprint.md.
     outboxOptions =
-        createFamilyOptions()
+        createFamilyOptions(Duration.ZERO)
             .setOptimizeFiltersForHits(true)
             .setMaxBytesForLevelBase(UNCOMPRESSED_OUTBOX_BYTES)
             .setMaxBytesForLevelMultiplier(OUTBOX_LEVEL_MULTIPLIER)
@@ -144,6 +165,7 @@ final class RocksOptions implements AutoCloseable {
     stateOptions.close();
     databaseOptions.close();
     outboxCompression.close();
+    keySpacePartitioner.close();
     filter.close();
     cache.close();
   }
@@ -162,8 +184,13 @@ final class RocksOptions implements AutoCloseable {
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
-  private ColumnFamilyOptions createFamilyOptions() {
-    return new ColumnFamilyOptions()
+  private ColumnFamilyOptions createFamilyOptions(Duration rewriteDelay) {
+    // The Java API has no setter for this option.
+    Properties properties = new Properties();
+    properties.setProperty(
+        "bottommost_file_compaction_delay", String.valueOf(rewriteDelay.toSeconds()));
+    return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+        .setArenaBlockSize(ARENA_BLOCK_BYTES)
         .setTableFormatConfig(createTableConfig())
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(2)
