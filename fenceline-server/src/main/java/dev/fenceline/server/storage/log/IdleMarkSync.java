@@ -4,7 +4,7 @@ import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.server.storage.StorageThread;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -21,6 +21,7 @@ final class IdleMarkSync implements AutoCloseable {
   private final Segments segments;
   private final StorageThread thread;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final CountDownLatch closeRequest = new CountDownLatch(1);
   private volatile long lastWriteNanos;
 
   IdleMarkSync(Path directory, Segments segments, Consumer<Throwable> onFailure) {
@@ -33,34 +34,27 @@ final class IdleMarkSync implements AutoCloseable {
   void onMarkWritten() {
     lastWriteNanos = System.nanoTime();
     if (!isScheduled.getAndSet(true)) {
-      scheduleSync(IDLE_NANOS);
+      thread.execute(this::syncWhenIdle);
     }
   }
 
   /** Syncs a mark that is still waiting. */
   @Override
-  public void close() throws IOException {
+  public void close() {
+    closeRequest.countDown();
     thread.close();
-    if (isScheduled.getAndSet(false)) {
-      segments.persistSyncMark();
-    }
   }
 
-  private void scheduleSync(long delayNanos) {
-    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, thread)
-        .execute(this::syncIfIdle);
-  }
-
-  private void syncIfIdle() {
-    long remainingNanos = lastWriteNanos + IDLE_NANOS - System.nanoTime();
-    if (remainingNanos > 0) {
-      scheduleSync(remainingNanos);
-      return;
-    }
-    isScheduled.set(false);
+  /** It waits on its own thread, since a timer would wake two threads for each check. */
+  private void syncWhenIdle() {
     try {
+      long remainingNanos;
+      do {
+        remainingNanos = lastWriteNanos + IDLE_NANOS - System.nanoTime();
+      } while (remainingNanos > 0 && !closeRequest.await(remainingNanos, TimeUnit.NANOSECONDS));
+      isScheduled.set(false);
       segments.persistSyncMark();
-    } catch (IOException exception) {
+    } catch (IOException | InterruptedException exception) {
       throw new StorageException("sync the sync mark of log " + directory, exception);
     }
   }
