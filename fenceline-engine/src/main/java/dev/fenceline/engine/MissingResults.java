@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 final class MissingResults {
   private final GroupState state;
   private final StateReader reader;
+  private long lastBoundary = Long.MAX_VALUE;
 
   MissingResults(GroupState state, StateReader reader) {
     this.state = state;
@@ -24,7 +25,7 @@ final class MissingResults {
 
   boolean lacksResults(Query query) {
     return (query.hasHistory() || query.hasAppliedEffects())
-        && lacksResults(query, StoredHistory.readBoundary(reader));
+        && lacksResults(query, readBoundary());
   }
 
   boolean lacksResults(Query query, long boundary) {
@@ -37,12 +38,20 @@ final class MissingResults {
   }
 
   boolean lacksBlocksAfter(long sequence) {
-    long boundary = StoredHistory.readBoundary(reader);
+    long boundary = readBoundary();
     return boundary != StoredHistory.COMPLETE && sequence + 1 < boundary;
   }
 
   boolean isDecisionMigrationStored() {
     return GroupState.loadEngineRow(reader).getDecisionMigration().getIsComplete();
+  }
+
+  /** Only a snapshot makes a complete history incomplete, and it replaces the engine. */
+  private long readBoundary() {
+    if (lastBoundary != StoredHistory.COMPLETE) {
+      lastBoundary = StoredHistory.readBoundary(reader);
+    }
+    return lastBoundary;
   }
 
   private boolean lacksHistory(HistoryQuery query, long boundary) {
