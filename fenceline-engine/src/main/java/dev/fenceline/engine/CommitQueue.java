@@ -71,6 +71,15 @@ final class CommitQueue {
     return !chains.isEmpty() && chains.getLowestKey() == getLowestTimestamp();
   }
 
+  /** Reads the memory that {@link #removeFirst} needs, and returns a meaningless sum of it. */
+  long prefetchFirst() {
+    if (chains.isEmpty()) {
+      return 0;
+    }
+    QueuedChain first = chains.getFirst();
+    return chains.getLowestKey() + first.chain.index + first.commit.timestamp;
+  }
+
   /** Returns a view of the chains in memory, in no particular order. */
   Collection<QueuedChain> listChains() {
     return chains.listElements();

@@ -114,6 +114,11 @@ final class DecisionIndex {
     return parseRow(getSerializedRow(decisionId));
   }
 
+  /** Reads the memory that {@link #getRow} needs for these decisions. */
+  void prefetchRows(RowKey[] decisionIds) {
+    namedRows.prefetchRows(decisionIds);
+  }
+
   /** Returns whether the group has deleted whatever it had recorded of the decision. */
   boolean isPruned(DecisionKey decision) {
     return retention.isPruned(decision.getDate())

@@ -40,6 +40,10 @@ final class DecisionRowCache {
   /** The entry of the last call, which most calls repeat. It is always in {@code entries}. */
   private @Nullable Entry lastEntry;
 
+  /** Keeps the compiler from removing the prefetching reads. */
+  @SuppressWarnings("unused")
+  private long checksum;
+
   /** {@code absentRow} stands for each row that does not exist. */
   DecisionRowCache(WriteBuffer rows, NamedDecisionRow absentRow) {
     this.rows = rows;
@@ -49,6 +53,16 @@ final class DecisionRowCache {
 
   NamedDecisionRow getRow(RowKey key) {
     return getEntry(key).row;
+  }
+
+  /** Reads the cached rows in a short loop, so that the cache misses overlap. */
+  void prefetchRows(RowKey[] keys) {
+    long sum = 0;
+    for (RowKey key : keys) {
+      Entry entry = entries.get(key);
+      sum += entry == null ? 0 : entry.row.getDate();
+    }
+    checksum += sum;
   }
 
   void putRow(RowKey key, NamedDecisionRow row) {

@@ -1,6 +1,7 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.IssuedTimestamps;
@@ -13,17 +14,25 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.TimestampProof;
+import dev.fenceline.protocol.wire.Vote;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Applies what other groups have certified. */
 final class ForeignResults {
+  /** The votes whose reservations are read together, so that their cache misses overlap. */
+  private static final int PREFETCHED_VOTE_COUNT = 16;
+
+  private record ForeignVote(int group, Vote vote) {}
+
   private final GroupState state;
+  private final SettlementPrefetcher prefetcher;
   private final Settlements settlements;
   private final ParallelAttempts parallelAttempts;
 
   ForeignResults(GroupState state, Settlements settlements, ParallelAttempts parallelAttempts) {
     this.state = state;
+    this.prefetcher = new SettlementPrefetcher(state);
     this.settlements = settlements;
     this.parallelAttempts = parallelAttempts;
   }
@@ -33,20 +42,25 @@ final class ForeignResults {
    * complete.
    */
   List<ParallelAttempts.Settled> applyVotes(List<ParsedBatch> batches) {
-    List<ParallelAttempts.Settled> verdicts = new ArrayList<>();
+    List<ForeignVote> votes = new ArrayList<>();
     if (state.rules.appliesForeignVotes() && !state.restores.isSuspended()) {
       for (ParsedBatch batch : batches) {
         for (ParsedBatch.ParsedRequest request : batch.requests()) {
           if (request.getKind() == Request.KindCase.CERTIFIED_RESULTS) {
-            applyVotes(request.request().getCertifiedResults(), verdicts);
+            verifyVotes(request.request().getCertifiedResults(), votes);
           }
         }
       }
     }
+    List<ParallelAttempts.Settled> verdicts = new ArrayList<>();
+    for (int index = 0; index < votes.size(); index += PREFETCHED_VOTE_COUNT) {
+      countVotes(
+          votes.subList(index, Math.min(index + PREFETCHED_VOTE_COUNT, votes.size())), verdicts);
+    }
     return verdicts;
   }
 
-  private void applyVotes(CertifiedResults results, List<ParallelAttempts.Settled> verdicts) {
+  private void verifyVotes(CertifiedResults results, List<ForeignVote> votes) {
     if (results.getVotesCount() == 0) {
       return;
     }
@@ -55,15 +69,27 @@ final class ForeignResults {
     for (IncludedResult included : results.getVotesList()) {
       try {
         Result result = state.authorizer.verifyResult(block, included);
-        ParallelAttempts.Settled settled =
-            result.hasVote()
-                ? parallelAttempts.addVote(receipt.getGroup(), result.getVote())
-                : null;
-        if (settled != null) {
-          verdicts.add(settled);
+        if (result.hasVote()) {
+          votes.add(new ForeignVote(receipt.getGroup(), result.getVote()));
         }
       } catch (RefusalException _) {
         // An invalid vote has the effect of a lost one.
+      }
+    }
+  }
+
+  private void countVotes(List<ForeignVote> votes, List<ParallelAttempts.Settled> verdicts) {
+    RowKey[] decisionIds = new RowKey[votes.size()];
+    for (int index = 0; index < decisionIds.length; index++) {
+      decisionIds[index] = DecisionIndex.createDecisionId(votes.get(index).vote.getDecision());
+    }
+    prefetcher.prefetchSettlements(decisionIds);
+    for (int index = 0; index < decisionIds.length; index++) {
+      ForeignVote vote = votes.get(index);
+      ParallelAttempts.Settled settled =
+          parallelAttempts.addVote(vote.group, decisionIds[index], vote.vote);
+      if (settled != null) {
+        verdicts.add(settled);
       }
     }
   }

@@ -25,4 +25,12 @@ final class Hold {
     this.reservedAtMs = reserved.reservedAtMs();
     this.footprint = footprint;
   }
+
+  /** Reads the memory that removing this hold changes, and returns a meaningless sum of it. */
+  long prefetchNeighbors() {
+    return (previous == null ? 0 : previous.proposedTimestamp)
+        + (next == null ? 0 : next.proposedTimestamp)
+        + (escrow.union == null ? 0 : 1)
+        + footprint.effectCount;
+  }
 }

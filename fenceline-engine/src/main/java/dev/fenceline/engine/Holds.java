@@ -55,6 +55,11 @@ final class Holds {
     return first == null ? Long.MAX_VALUE : first.proposedTimestamp;
   }
 
+  /** Reads the memory that removing the last hold changes, and returns a meaningless sum of it. */
+  long prefetchBucket() {
+    return effectCount + debitSum + (nextInBucket == null ? 0 : nextInBucket.nameHash);
+  }
+
   /** Requires a proposal that is not below that of any other hold. */
   Hold addHold(ReservedDecision decision, ReservedAttempt reserved, Footprint footprint) {
     dropStaleCaches();

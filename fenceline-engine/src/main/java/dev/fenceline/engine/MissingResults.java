@@ -24,8 +24,7 @@ final class MissingResults {
   }
 
   boolean lacksResults(Query query) {
-    return (query.hasHistory() || query.hasAppliedEffects())
-        && lacksResults(query, readBoundary());
+    return (query.hasHistory() || query.hasAppliedEffects()) && lacksResults(query, readBoundary());
   }
 
   boolean lacksResults(Query query, long boundary) {

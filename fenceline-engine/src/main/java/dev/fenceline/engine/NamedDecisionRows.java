@@ -65,6 +65,14 @@ final class NamedDecisionRows {
     return row.getDate() == date && !retention.isPruned(computeRetentionDate(row)) ? row : null;
   }
 
+  void prefetchRows(RowKey[] decisionIds) {
+    RowKey[] keys = new RowKey[decisionIds.length];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = DecisionIds.createNameKey(decisionIds[index]);
+    }
+    cache.prefetchRows(keys);
+  }
+
   /** Stores {@code row}, which is new or derived from {@link #findRow}, unless it is pruned. */
   void putRow(RowKey decisionId, NamedDecisionRow row) {
     if (retention.isPruned(computeRetentionDate(row))) {

@@ -20,7 +20,6 @@ import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.protocol.wire.WinnerPart;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -88,10 +87,8 @@ final class ParallelAttempts {
    * Counts another group's certified vote. In the home, returns the verdict that it completes, if
    * any.
    */
-  @Nullable Settled addVote(int group, Vote vote) {
-    ReservedAttempt reserved =
-        state.reservations.findAttempt(
-            DecisionIndex.createDecisionId(vote.getDecision()), vote.getAttemptId());
+  @Nullable Settled addVote(int group, RowKey decisionId, Vote vote) {
+    ReservedAttempt reserved = state.reservations.findAttempt(decisionId, vote.getAttemptId());
     if (reserved == null) {
       if (state.recentRecords.hasRoom(ExpiringRecords.NO_OWNER)) {
         state.recentRecords.addRecord(
@@ -151,12 +148,11 @@ final class ParallelAttempts {
   }
 
   private void removeLostVotes(ReservedAttempt reserved) {
-    Map<Integer, Vote> votes = reserved.tally().getVotes();
     for (GroupFence fence : reserved.attempt().attempt().getFencesList()) {
-      Vote vote = votes.get(fence.getGroup());
+      Vote vote = reserved.tally().findGroupVote(fence.getGroup());
       if (vote != null
           && state.restores.isVoid(fence.getGroup(), fence.getEpoch(), vote.getSequence())) {
-        votes.remove(fence.getGroup());
+        reserved.tally().removeVote(fence.getGroup());
         state.reservations.markChanged(reserved);
       }
     }

@@ -20,6 +20,7 @@ final class PartResolver {
   private final OccupancyCache occupancy;
   private final LeaseSearch search = new LeaseSearch();
   private final ResolvedEffect[] searchedEffects = new ResolvedEffect[LeaseSearch.CAPACITY];
+  private int lookupCount;
 
   /** The effects of the current call. A transient call reuses the objects in {@code pool}. */
   private ResolvedEffect[] effects = new ResolvedEffect[LeaseSearch.CAPACITY];
@@ -83,20 +84,35 @@ final class PartResolver {
 
   /** Looks up the windows of the last {@link #bindParts}, and prefetches for a commit if asked. */
   void searchCalendars(boolean isCommitLikely) {
-    int lookupCount = 0;
     for (int index = 0; index < effectCount; index++) {
       ResolvedEffect effect = effects[index];
       Calendar calendar = effect.resource.calendar;
       if (calendar != null && !effect.isWindowKnownFree(calendar)) {
-        search.setLookup(lookupCount, calendar, effect.first);
-        searchedEffects[lookupCount++] = effect;
-        if (lookupCount == LeaseSearch.CAPACITY) {
-          runLookups(lookupCount, isCommitLikely);
-          lookupCount = 0;
+        addLookup(effect, calendar, isCommitLikely);
+      }
+    }
+    runLookups(isCommitLikely);
+  }
+
+  /** Looks up the windows of parts that were bound earlier, and prefetches for their commits. */
+  void prefetchCommits(List<ResolvedPart> parts) {
+    for (ResolvedPart part : parts) {
+      for (ResolvedEffect effect : part.effects) {
+        Calendar calendar = effect.resource.calendar;
+        if (calendar != null) {
+          addLookup(effect, calendar, true);
         }
       }
     }
-    runLookups(lookupCount, isCommitLikely);
+    runLookups(true);
+  }
+
+  private void addLookup(ResolvedEffect effect, Calendar calendar, boolean isCommitLikely) {
+    search.setLookup(lookupCount, calendar, effect.first);
+    searchedEffects[lookupCount++] = effect;
+    if (lookupCount == LeaseSearch.CAPACITY) {
+      runLookups(isCommitLikely);
+    }
   }
 
   private int locateEntry(ResolvedEffect effect) {
@@ -161,7 +177,9 @@ final class PartResolver {
     }
   }
 
-  private void runLookups(int count, boolean isCommitLikely) {
+  private void runLookups(boolean isCommitLikely) {
+    int count = lookupCount;
+    lookupCount = 0;
     search.runLookups(count);
     if (isCommitLikely) {
       search.prefetchChanges(count);

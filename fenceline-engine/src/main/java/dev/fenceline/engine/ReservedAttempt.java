@@ -9,7 +9,6 @@ import dev.fenceline.protocol.wire.ReservationRow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,17 @@ record ReservedAttempt(
   }
 
   boolean hasReservedPart() {
-    return parts.stream().anyMatch(Objects::nonNull);
+    return findFirstPart() != null;
+  }
+
+  /** Returns the part of the best reserved candidate, if there is one. */
+  @Nullable ResolvedPart findFirstPart() {
+    for (int index = 0; index < parts.size(); index++) {
+      if (parts.get(index) != null) {
+        return parts.get(index);
+      }
+    }
+    return null;
   }
 
   /** Returns a new entry that keeps only the votes. */

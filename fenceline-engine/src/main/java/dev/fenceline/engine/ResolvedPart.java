@@ -7,6 +7,8 @@ import java.util.List;
 
 /** A valid part whose effects are bound to cached resources. */
 final class ResolvedPart {
+  private static final int CACHE_LINE_BYTES = 64;
+
   final byte[] bytes;
   final List<ResolvedEffect> effects;
 
@@ -17,6 +19,15 @@ final class ResolvedPart {
 
   ByteString toByteString() {
     return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  /** Reads each cache line of the encoding, and returns a meaningless sum. */
+  long prefetchBytes() {
+    long sum = 0;
+    for (int offset = bytes.length - 1; offset >= 0; offset -= CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    return sum;
   }
 
   /** Counts the lease pages that evaluating the part reads if none is cached. */

@@ -219,6 +219,11 @@ final class ResourceTable {
     return resource == null ? loadResource(name, readAhead) : resource;
   }
 
+  /** Reads the lease pages that {@link #commitPart} will change for reserved parts. */
+  void prefetchCommits(List<ResolvedPart> parts) {
+    resolver.prefetchCommits(parts);
+  }
+
   /** Runs an admitted part on the committed state. */
   void commitPart(ResolvedPart part) {
     for (ResolvedEffect effect : part.effects) {

@@ -30,6 +30,12 @@ public final class LongKeyHeap<T> {
     return size == 0 ? Long.MAX_VALUE : keys[0];
   }
 
+  /** Returns an element with the lowest key. Requires a heap that is not empty. */
+  @SuppressWarnings("unchecked")
+  public T getFirst() {
+    return (T) elements[Objects.checkIndex(0, size)];
+  }
+
   /** Returns the elements in no particular order. The list is valid until the next change. */
   @SuppressWarnings("unchecked")
   public List<T> listElements() {

@@ -18,11 +18,13 @@ import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,16 +36,43 @@ public final class VoteTally {
   private final Attempt attempt;
   private final ByteString attemptId;
   private final int homeGroup;
-  private final SortedMap<Integer, Vote> votesByGroup = new TreeMap<>();
+  private final IntFunction<ByteString> branchIdSource;
+
+  /** The groups that the attempt asks, in the order of its fences, and each one's vote or null. */
+  private final int[] groups;
+
+  private final @Nullable Vote[] votes;
 
   public VoteTally(Attempt attempt, ByteString attemptId, int homeGroup) {
-    this.attempt = attempt;
-    this.attemptId = attemptId;
-    this.homeGroup = homeGroup;
+    this(
+        attempt,
+        attemptId,
+        homeGroup,
+        index -> Digests.computeBranchId(attempt.getDecision(), attempt.getCandidates(index)));
   }
 
   public VoteTally(ParsedAttempt attempt) {
-    this(attempt.attempt(), attempt.id(), attempt.homeGroup());
+    this(attempt.attempt(), attempt.id(), attempt.homeGroup(), attempt::getBranchId);
+  }
+
+  private VoteTally(
+      Attempt attempt,
+      ByteString attemptId,
+      int homeGroup,
+      IntFunction<ByteString> branchIdSource) {
+    this.attempt = attempt;
+    this.attemptId = attemptId;
+    this.homeGroup = homeGroup;
+    this.branchIdSource = branchIdSource;
+    int[] askedGroups = new int[attempt.getFencesCount()];
+    int count = 0;
+    for (GroupFence fence : attempt.getFencesList()) {
+      if (fence.getGroup() == homeGroup || !fence.getIsVoteSkipped()) {
+        askedGroups[count++] = fence.getGroup();
+      }
+    }
+    groups = count == askedGroups.length ? askedGroups : Arrays.copyOf(askedGroups, count);
+    votes = new Vote[count];
   }
 
   /** Returns false, and ignores {@code vote}, unless it is a missing vote on this attempt. */
@@ -52,34 +81,63 @@ public final class VoteTally {
       return false;
     }
     // The home group stores the votes, and the attempt already has the decision.
-    votesByGroup.put(group, vote.toBuilder().clearDecision().build());
+    votes[findGroupIndex(group)] = vote.toBuilder().clearDecision().build();
     return true;
   }
 
-  /** Returns a view by group, from which the caller may remove votes. */
+  /** Requires that {@code group} has a vote. */
+  public void removeVote(int group) {
+    votes[findGroupIndex(group)] = null;
+  }
+
+  /** Returns null unless a vote of {@code group} is added. */
+  public @Nullable Vote findGroupVote(int group) {
+    int index = findGroupIndex(group);
+    return index < 0 ? null : votes[index];
+  }
+
+  /** Returns a copy of the added votes, by group. */
   public SortedMap<Integer, Vote> getVotes() {
+    SortedMap<Integer, Vote> votesByGroup = new TreeMap<>();
+    for (int index = 0; index < groups.length; index++) {
+      if (votes[index] != null) {
+        votesByGroup.put(groups[index], votes[index]);
+      }
+    }
     return votesByGroup;
   }
 
   /** Lists the groups that the attempt asks and whose votes are not added. */
   public List<Integer> listMissingGroups() {
-    List<Integer> groups = new ArrayList<>();
-    for (GroupFence fence : attempt.getFencesList()) {
-      if (isMissing(fence)) {
-        groups.add(fence.getGroup());
+    List<Integer> missingGroups = new ArrayList<>(groups.length);
+    for (int group : groups) {
+      if (isMissing(group)) {
+        missingGroups.add(group);
       }
     }
-    return groups;
+    return missingGroups;
+  }
+
+  /** Reads the memory that {@link #deriveVerdict} needs, and returns a meaningless sum of it. */
+  public long prefetchVotes() {
+    long sum = attempt.getCandidates(0).getParts(0).getGroup() + attempt.getFences(0).getGroup();
+    for (Vote vote : votes) {
+      sum += vote == null ? 0 : getCandidateVote(vote, 0).getStatusValue();
+    }
+    return sum;
   }
 
   private boolean isMissing(int group) {
-    GroupFence fence = ParsedAttempt.findFence(attempt, group);
-    return fence != null && isMissing(fence);
+    int index = findGroupIndex(group);
+    return index >= 0 && votes[index] == null;
   }
 
-  private boolean isMissing(GroupFence fence) {
-    return (fence.getGroup() == homeGroup || !fence.getIsVoteSkipped())
-        && !votesByGroup.containsKey(fence.getGroup());
+  private int findGroupIndex(int group) {
+    int index = groups.length - 1;
+    while (index >= 0 && groups[index] != group) {
+      index--;
+    }
+    return index;
   }
 
   /** Returns null if the verdict depends on a missing vote. */
@@ -89,7 +147,7 @@ public final class VoteTally {
 
   /** Derives the verdict in the encoding of a block's rules. */
   public @Nullable Verdict deriveVerdict(boolean hasReasonCodes) {
-    Vote homeVote = votesByGroup.get(homeGroup);
+    Vote homeVote = findGroupVote(homeGroup);
     if (homeVote == null) {
       return null;
     }
@@ -136,7 +194,7 @@ public final class VoteTally {
   public DecisionOutcome createCommit(int index, long timestamp) {
     Candidate candidate = attempt.getCandidates(index);
     return startOutcome(OutcomeKind.COMMITTED)
-        .setBranchId(Digests.computeBranchId(attempt.getDecision(), candidate))
+        .setBranchId(branchIdSource.apply(index))
         .setCandidateIndex(index)
         .setBranch(candidate)
         .setCommitTimestamp(timestamp)
@@ -226,7 +284,7 @@ public final class VoteTally {
   }
 
   private Vote getVote(int group) {
-    return votesByGroup.getOrDefault(group, Vote.getDefaultInstance());
+    return Objects.requireNonNullElse(findGroupVote(group), Vote.getDefaultInstance());
   }
 
   private static CandidateStatus getStatus(Vote vote, int index) {

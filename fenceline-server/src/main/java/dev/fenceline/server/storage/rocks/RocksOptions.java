@@ -1,15 +1,13 @@
 package dev.fenceline.server.storage.rocks;
 
-import org.rocksdb.SstPartitionerFixedPrefixFactory;
-import org.rocksdb.SstPartitionerFactory;
-import java.util.Properties;
-import java.util.Objects;
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -23,6 +21,8 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.util.Environment;
 
 /** The RocksDB configuration, shared by a store's current database and its replacement. */
