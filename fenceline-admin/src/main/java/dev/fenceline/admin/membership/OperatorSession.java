@@ -152,7 +152,8 @@ public final class OperatorSession implements AutoCloseable {
       throws IOException, InterruptedException {
     return waitUntil(
         () -> Optional.of(readQuorumStatuses(request)).filter(found -> !found.isEmpty()),
-        () -> "no group has 5 replicas that answer, so the cluster file may lack changes");
+        () ->
+            "no group has 5 replicas that answer, so the cluster file may lack changes. If their hosts are lost, `cluster replace-host --keep-keys` moves them for a restore");
   }
 
   /** Returns the statuses of each group in which 5 replicas answer. */
