@@ -6,6 +6,7 @@ import static dev.fenceline.server.storage.StorageFixture.formatDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
@@ -65,8 +66,15 @@ class BackupSeriesTest {
   @Test
   void copiesATableOfARebuiltDatabaseThatRepeatsAName() throws Exception {
     Path firstTable = findFile(addBackup(2).directory(), ".sst");
-    DurableFiles.deleteRecursively(source);
-    writeReplica(new byte[] {2});
+    // A compaction races with the store's closing, and can give the table another number.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              DurableFiles.deleteRecursively(source);
+              writeReplica(new byte[] {2});
+              return findFile(source, ".sst").getFileName().equals(firstTable.getFileName());
+            });
 
     BackupSeries.Result second = addBackup(2);
 
