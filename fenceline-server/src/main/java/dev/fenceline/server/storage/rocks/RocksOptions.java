@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -16,10 +17,12 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.SstPartitionerFactory;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
@@ -53,6 +56,9 @@ final class RocksOptions implements AutoCloseable {
   /** Leaves the outbox no further level, in which the tombstones of pruning would wait. */
   private static final double OUTBOX_LEVEL_MULTIPLIER = 1 << 20;
 
+  /** The instances in this process, whose databases all share RocksDB's two thread pools. */
+  private static final AtomicInteger OPEN_STORE_COUNT = new AtomicInteger();
+
   private final Cache cache;
   private final BloomFilter filter = new BloomFilter(10);
   private final CompressionOptions outboxCompression =
@@ -69,6 +75,7 @@ final class RocksOptions implements AutoCloseable {
 
   /** Needs {@link #loadLibrary} first. */
   RocksOptions(long cacheBytes, int replicaIndex) {
+    OPEN_STORE_COUNT.incrementAndGet();
     cache = new LRUCache(cacheBytes, 2, false, 0.6);
     databaseOptions =
         new DBOptions()
@@ -145,8 +152,13 @@ final class RocksOptions implements AutoCloseable {
     Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
   }
 
-  /** Returns options that the caller closes. */
+  /** Returns options that the caller closes. New pool threads inherit the caller's priority. */
   DBOptions createDatabaseOptions(boolean isNew) {
+    // Each other store may block two threads of a pool, with its database and its replacement.
+    int threadCount = 2 * OPEN_STORE_COUNT.get() - 1;
+    Env.getDefault()
+        .incBackgroundThreadsIfNeeded(threadCount, Priority.HIGH)
+        .incBackgroundThreadsIfNeeded(threadCount, Priority.LOW);
     return new DBOptions(databaseOptions)
         .setCreateIfMissing(isNew)
         .setCreateMissingColumnFamilies(isNew);
@@ -161,6 +173,7 @@ final class RocksOptions implements AutoCloseable {
 
   @Override
   public void close() {
+    OPEN_STORE_COUNT.decrementAndGet();
     outboxOptions.close();
     stateOptions.close();
     databaseOptions.close();
