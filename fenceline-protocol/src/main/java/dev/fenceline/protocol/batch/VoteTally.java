@@ -120,7 +120,8 @@ public final class VoteTally {
 
   /** Reads the memory that {@link #deriveVerdict} needs, and returns a meaningless sum of it. */
   public long prefetchVotes() {
-    long sum = attempt.getCandidates(0).getParts(0).getGroup() + attempt.getFences(0).getGroup();
+    long sum =
+        (long) attempt.getCandidates(0).getParts(0).getGroup() + attempt.getFences(0).getGroup();
     for (Vote vote : votes) {
       sum += vote == null ? 0 : getCandidateVote(vote, 0).getStatusValue();
     }

@@ -26,7 +26,7 @@ final class RocksReplacement extends RocksRowWriter implements StateStore.Replac
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     discardChanges();
   }
 

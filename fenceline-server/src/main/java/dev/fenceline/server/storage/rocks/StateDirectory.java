@@ -98,7 +98,15 @@ final class StateDirectory {
   synchronized Database cloneDatabase(Database source) throws RocksDBException {
     Path target = path.resolve(GENERATION_PREFIX + ++lastGeneration);
     source.linkFiles(target);
-    return new Database(target, options, false);
+    Database clone = new Database(target, options, false);
+    try {
+      // The source may have been in the middle of a large checkpoint.
+      StagedBatches.recoverDatabase(clone);
+    } catch (RocksDBException | RuntimeException exception) {
+      clone.discardDatabase();
+      throw exception;
+    }
+    return clone;
   }
 
   /** Durably makes {@code database} the one that the next start opens. */

@@ -14,10 +14,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 
 class StagedBatchesTest {
   private static final int ROW_BYTES = 1 << 20;
@@ -65,6 +67,29 @@ class StagedBatchesTest {
           assertThat(store.getDurableSequence()).isEqualTo(isInterrupted ? 0 : 7);
           assertThat(store.get(StateReader.createSequenceKey(StagedBatches.KEY_SPACE, 0))).isNull();
         }
+      }
+    }
+  }
+
+  /** A restart would otherwise apply the batches over the rows that the clone gets later. */
+  @Test
+  void leavesNoStagedBatchInAClone() throws Exception {
+    try (DataDirectory data = StorageFixture.formatDirectory(path.resolve("source"))) {
+      fixture.openStore(data, Long.MAX_VALUE).close();
+      try (RocksOptions options = new RocksOptions(1 << 20);
+          WriteBatch batch = new WriteBatch()) {
+        StateDirectory directory = new StateDirectory(data.getStatePath(), options);
+        Database database = directory.openDatabase();
+        batch.put(createKey(0), new byte[1]);
+        new StagedBatches(database).addBatch(batch);
+        byte[] batchKey = StateReader.createSequenceKey(StagedBatches.KEY_SPACE, 0);
+
+        Database clone = directory.cloneDatabase(database);
+
+        assertThat(database.get(database.selectLatestRows(batchKey), batchKey)).isNotNull();
+        assertThat(clone.get(clone.selectLatestRows(batchKey), batchKey)).isNull();
+        clone.releaseReference();
+        database.releaseReference();
       }
     }
   }
