@@ -38,6 +38,7 @@ final class RestoreSimulation {
   private final RestoreWorkload workload;
   private final MembershipOperator membership;
   private final RecoveryOperator operator;
+  private final @Nullable ExecutorWorkload executors;
   private final List<Integer> groups;
   private final List<SimulatedBackups> backups = new ArrayList<>();
   private final Map<String, Long> counts = new TreeMap<>();
@@ -59,7 +60,8 @@ final class RestoreSimulation {
             : PlanGenerator.drawPlan(sampler, SwarmProfile.RESTORE)
                 .withInitialVersion(
                     sampler.drawPercent(25) ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
-    cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput);
+    int executorCount = Simulation.hasExecutors(seed) ? ExecutorWorkload.INSTANCE_COUNT : 0;
+    cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput, executorCount);
     cluster.getTrace().recordEvent(() -> SwarmProfile.RESTORE + " " + plan);
     oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
     cluster.getMonitor().setRestoreOracle(oracle);
@@ -84,6 +86,10 @@ final class RestoreSimulation {
                 membership,
                 zoneMovePlan,
                 name -> counts.merge("zone_move." + name, 1L, Long::sum));
+    executors =
+        executorCount == 0
+            ? null
+            : new ExecutorWorkload(cluster, new RandomSampler(random.split()), this::countEvent);
   }
 
   SimulatedCluster getCluster() {
@@ -135,6 +141,9 @@ final class RestoreSimulation {
     if (zones != null && operator.hasExternalService()) {
       checkResources();
     }
+    if (executors != null) {
+      executors.checkFinalState(oracle::getChain);
+    }
   }
 
   /** The pages of a move are no effects, so only reads show a state that they have got wrong. */
@@ -185,6 +194,9 @@ final class RestoreSimulation {
         zones == null ? sampler.drawNanos(300, 1_500) : sampler.drawNanos(2_000, 4_000);
     workload.scheduleOperations(
         sampler.selectOne(10, 20, 40) * (zones == null ? 1 : 2), durationNanos);
+    if (executors != null) {
+      executors.scheduleFaults(durationNanos);
+    }
     Runnable repairFaults = scheduleFaults(durationNanos);
     for (SimulatedBackups group : backups) {
       for (int index = 0; index < 2; index++) {
