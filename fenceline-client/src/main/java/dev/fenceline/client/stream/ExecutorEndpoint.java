@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Status;
 
 /** A {@link CommandExecutor} without threads or I/O of its own. */
 public final class ExecutorEndpoint implements CommandExecutor {
