@@ -110,7 +110,7 @@ final class ShardFailover {
   private void advance() {
     FailoverState state = election.findState();
     boolean isCurrent = state != null && state.getRestartEpoch() >= deliveredRestartEpoch;
-    if (isCurrent) {
+    if (state != null && isCurrent) {
       updateRole();
       completeClaims(state);
     }

@@ -133,7 +133,10 @@ final class GroupFollower {
     verification.await();
     while (true) {
       Position saved = store.loadPosition(group).position();
-      long sequence = Math.min(saved.getSequence(), executor.getStatus(group).finishedSequence());
+      // The executor may learn of an added group after this consumer.
+      long finishedSequence =
+          executor.listGroups().contains(group) ? executor.getStatus(group).finishedSequence() : 0;
+      long sequence = Math.min(saved.getSequence(), finishedSequence);
       consumer.acknowledge(new Position(group, sequence, saved.getEpoch(), ""));
       Thread.sleep(ACKNOWLEDGEMENT_INTERVAL_MS);
     }

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.cluster;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -36,7 +37,8 @@ public final class GroupPlacement {
   }
 
   /**
-   * Returns the next group's replicas, and its ledger shard if the cluster has any, without keys.
+   * Returns the next group's replicas, and a ledger shard and a standby if any group has such,
+   * without keys.
    *
    * @param hostFile null for loopback
    * @param basePort the lowest port on each host, or 0 for the cluster's lowest
@@ -48,6 +50,7 @@ public final class GroupPlacement {
     List<String> replicaHosts =
         Collections.nCopies(Quorums.GROUP_SIZE, ClusterLayout.LOOPBACK_HOST);
     String shardHost = ClusterLayout.LOOPBACK_HOST;
+    String standbyHost = ClusterLayout.LOOPBACK_HOST;
     Map<String, String> sites = Map.of();
     if (hostFile != null) {
       HostList hosts = HostList.readFile(hostFile);
@@ -64,6 +67,9 @@ public final class GroupPlacement {
               .sortByLoad(
                   hosts.ledgerHosts().isEmpty() ? replicaHosts.reversed() : hosts.ledgerHosts())
               .getFirst();
+      List<String> standbyHosts =
+          hosts.ledgerHosts().size() > 1 ? hosts.ledgerHosts() : replicaHosts;
+      standbyHost = hosts.selectStandbyHost(shardHost, placement.sortByLoad(standbyHosts));
     }
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       placement.addMember(Principal.ofReplica(group, index), replicaHosts.get(index), List.of());
@@ -71,6 +77,10 @@ public final class GroupPlacement {
     if (!config.listLedgerShards().isEmpty()) {
       Principal shard = Principal.ofConsumer(GroupAdditions.selectConsumerIndex(config));
       placement.addMember(shard, shardHost, List.of(group));
+      if (IntStream.range(0, group)
+          .anyMatch(other -> GroupAssignments.listShards(config, other).size() > 1)) {
+        placement.addMember(Principal.ofConsumer(shard.index() + 1), standbyHost, List.of(group));
+      }
     }
     for (var member : placement.members.entrySet()) {
       member.setValue(

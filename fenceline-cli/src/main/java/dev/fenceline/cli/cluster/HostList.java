@@ -280,6 +280,11 @@ record HostList(
     List<String> candidates =
         new ArrayList<>(ledgers.size() > 1 ? ledgers : replicaHosts.reversed());
     Collections.rotate(candidates, -(shard.index() + 1));
+    return selectStandbyHost(shardHost, candidates);
+  }
+
+  /** Returns the first of {@code candidates} in another site, or else on another host. */
+  String selectStandbyHost(String shardHost, List<String> candidates) {
     return candidates.stream()
         .filter(host -> !host.equals(shardHost))
         .min(Comparator.comparing(host -> getSite(host).equals(getSite(shardHost))))

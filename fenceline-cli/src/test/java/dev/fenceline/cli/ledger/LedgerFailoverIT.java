@@ -96,7 +96,14 @@ final class LedgerFailoverIT {
 
     recoverShard(lost);
     await().atMost(TIMEOUT).until(() -> ledger.listUnhealthyShards(0).join().isEmpty());
-    destroyShard(Principal.ofConsumer(1 - lost.index()));
+    Principal survivor = Principal.ofConsumer(1 - lost.index());
+    cluster.stopMember(survivor);
+    assertThat(awaitState(commitCommand(CRANE), CRANE)).isEqualTo(CommandState.COMMAND_EXECUTED);
+    cluster.start(List.of(survivor));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> awaitState(earlier, CRANE) == CommandState.COMMAND_EXECUTED);
+    destroyShard(survivor);
     assertThat(awaitState(commitCommand(BROKEN_CRANE), BROKEN_CRANE))
         .isEqualTo(CommandState.COMMAND_REFUSED);
   }

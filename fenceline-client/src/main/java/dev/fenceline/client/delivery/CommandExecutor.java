@@ -32,7 +32,7 @@ public interface CommandExecutor extends AutoCloseable {
   record Status(Optional<FencingToken> token, long finishedSequence, Optional<String> stallCause) {}
 
   /**
-   * Starts an instance in every group of its consumer.
+   * Starts an instance in every group of its consumer, also in those that it gains later.
    *
    * @param consumerIndex the consumer whose keys it uses. Each instance has its own.
    */

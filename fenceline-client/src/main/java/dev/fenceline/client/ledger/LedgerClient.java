@@ -248,8 +248,7 @@ public final class LedgerClient implements AutoCloseable {
                   return CompletableFuture.failedFuture(
                       new IOException(describeMissingShard(group)));
                 }
-                return sendRequest(group, LedgerRequest.newBuilder().setCommand(query))
-                    .thenApply(LedgerReply::getCommand);
+                return readShardAnswer(group, LedgerRequest.newBuilder().setCommand(query));
               }
               return (results.isEmpty() ? checkNoPart(group, decision) : CompletableFuture.allOf())
                   .thenApply(
@@ -277,6 +276,32 @@ public final class LedgerClient implements AutoCloseable {
       Outcome.Committed commit, String resource, Duration waitTime) {
     return awaitCommandState(
         resource, commit.decision().toKey(), commit.commitTimestamp(), waitTime);
+  }
+
+  /** A recovered shard does not know what became of earlier commands, but its peer may. */
+  private CompletableFuture<CommandAnswer> readShardAnswer(
+      int group, LedgerRequest.Builder request) {
+    CompletableFuture<CommandAnswer> best =
+        sendRequest(group, request).thenApply(LedgerReply::getCommand);
+    List<Principal> candidates = listShards(group);
+    for (Principal shard : candidates.size() > 1 ? candidates : List.<Principal>of()) {
+      best =
+          best.thenCompose(
+              answer ->
+                  answer.getState() != CommandState.COMMAND_UNKNOWN
+                      ? CompletableFuture.completedFuture(answer)
+                      : sendToShard(shard, group, request, ShardSelector.PROBE_TIMEOUT)
+                          .thenApply(LedgerReply::getCommand)
+                          .handle(
+                              (other, failure) ->
+                                  failure == null && isDefinite(other) ? other : answer));
+    }
+    return best;
+  }
+
+  private static boolean isDefinite(CommandAnswer answer) {
+    return answer.getState() == CommandState.COMMAND_EXECUTED
+        || answer.getState() == CommandState.COMMAND_REFUSED;
   }
 
   /** Fails if the winner has, or may have, a part in {@code group}, which has no result of it. */

@@ -9,8 +9,8 @@ import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +21,14 @@ public final class ExecutorEndpoint implements CommandExecutor {
 
   private final Scheduler scheduler;
   private final ConsumerEndpoint consumer;
-  private final Map<Integer, GroupExecutor> executors = new TreeMap<>();
-  private final CompletableFuture<Void> termination;
+  private final Map<Integer, GroupExecutor> executors = new ConcurrentSkipListMap<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  /** Used only on the scheduler's thread. */
+  private boolean isClosing;
+
+  /** Guarded by this. */
+  private boolean isClosed;
 
   /**
    * Starts in each group of {@code consumer}, which it owns from now on.
@@ -36,20 +42,21 @@ public final class ExecutorEndpoint implements CommandExecutor {
     Environment environment = consumer.getEnvironment();
     this.scheduler = environment.scheduler();
     this.consumer = consumer;
-    for (int group : consumer.listGroups()) {
-      executors.put(
-          group, new GroupExecutor(environment, consumer.getStreams(), group, options, handler));
-    }
-    termination =
-        CompletableFuture.allOf(
-            executors.values().stream()
-                .map(executor -> executor.termination)
-                .toArray(CompletableFuture<?>[]::new));
-    for (GroupExecutor executor : executors.values()) {
-      var unused = executor.termination.exceptionally(this::onFailure);
-      scheduler.execute(executor::start);
-    }
-    var unused = consumer.getFailure().thenAccept(this::onFailure);
+    consumer.visitGroups(
+        group ->
+            startGroup(
+                group,
+                new GroupExecutor(environment, consumer.getStreams(), group, options, handler)));
+    // Without its key or its thread, an instance can report nothing more.
+    var unused =
+        consumer
+            .getFailure()
+            .thenAccept(
+                failure -> {
+                  termination.completeExceptionally(failure);
+                  scheduler.execute(
+                      () -> executors.values().forEach(executor -> executor.terminate(failure)));
+                });
   }
 
   @Override
@@ -87,14 +94,16 @@ public final class ExecutorEndpoint implements CommandExecutor {
 
   /** Like {@link #close}, but it does not wait, and leaves the connections open. */
   public CompletableFuture<Void> startClosing() {
-    scheduler.execute(() -> executors.values().forEach(GroupExecutor::startClosing));
+    scheduler.execute(this::closeGroups);
     return getTermination();
   }
 
   @Override
-  public void close() {
-    if (!termination.isDone()) {
-      startClosing()
+  public synchronized void close() {
+    if (!isClosed) {
+      isClosed = true;
+      scheduler.execute(this::closeGroups);
+      awaitGroups()
           .exceptionally(failure -> null)
           .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .join();
@@ -104,10 +113,36 @@ public final class ExecutorEndpoint implements CommandExecutor {
     termination.complete(null);
   }
 
+  private void startGroup(int group, GroupExecutor executor) {
+    executors.put(group, executor);
+    var unused = executor.termination.exceptionally(this::onFailure);
+    scheduler.execute(
+        () -> {
+          if (isClosing) {
+            executor.terminate(null);
+          } else {
+            executor.start();
+          }
+        });
+  }
+
+  private void closeGroups() {
+    isClosing = true;
+    executors.values().forEach(GroupExecutor::startClosing);
+    var unused = awaitGroups().thenRun(() -> termination.complete(null));
+  }
+
+  private CompletableFuture<Void> awaitGroups() {
+    return CompletableFuture.allOf(
+        executors.values().stream()
+            .map(executor -> executor.termination)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   /** Stops the other groups too, so that a standby takes them over. */
   private @Nullable Void onFailure(Throwable failure) {
-    scheduler.execute(() -> executors.values().forEach(GroupExecutor::startClosing));
     termination.completeExceptionally(failure);
+    scheduler.execute(this::closeGroups);
     return null;
   }
 

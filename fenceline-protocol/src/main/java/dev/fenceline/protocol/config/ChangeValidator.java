@@ -110,14 +110,16 @@ final class ChangeValidator {
         addition.getReplicasCount() == Quorums.GROUP_SIZE,
         "the group has %d replicas; expected %d"
             .formatted(addition.getReplicasCount(), Quorums.GROUP_SIZE));
-    MemberChange shard = addition.getLedgerShard();
+    List<MemberChange> shards = GroupAdditions.listShards(addition);
+    for (MemberChange shard : shards) {
+      checkCondition(
+          Principal.decode(shard.getPrincipal()).role() == Principal.Role.CONSUMER
+              && shard.getEntry().getGroupsList().equals(List.of(addition.getGroup())),
+          "the ledger shard is not a consumer of only the new group");
+    }
     checkCondition(
-        !addition.hasLedgerShard()
-            || (Principal.decode(shard.getPrincipal()).role() == Principal.Role.CONSUMER
-                && shard.getEntry().getGroupsList().equals(List.of(addition.getGroup()))),
-        "the ledger shard is not a consumer of only the new group");
-    checkCondition(
-        Stream.concat(addition.getReplicasList().stream(), Stream.of(shard.getEntry()))
+        Stream.concat(
+                addition.getReplicasList().stream(), shards.stream().map(MemberChange::getEntry))
             .noneMatch(entry -> config.log().isRetired(entry.getPublicKey())),
         "a key of the new group is retired");
   }

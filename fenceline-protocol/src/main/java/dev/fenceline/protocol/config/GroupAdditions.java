@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.wire.GroupActivation;
 import dev.fenceline.protocol.wire.GroupAddition;
+import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MemberEntry;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaState;
@@ -26,7 +27,7 @@ public final class GroupAdditions {
   /**
    * Returns the first change.
    *
-   * @param members the group's replicas and, optionally, its ledger shard
+   * @param members the group's replicas and, optionally, its ledger shard and a standby
    * @param consumers the indexes of the application consumers that gain the group
    */
   public static MembershipChange.Builder createAddition(
@@ -39,6 +40,8 @@ public final class GroupAdditions {
           MembershipChanges.createEntry(Objects.requireNonNull(members.get(principal)));
       if (principal.role() == Principal.Role.REPLICA) {
         addition.addReplicas(entry);
+      } else if (addition.hasLedgerShard()) {
+        addition.getLedgerStandbyBuilder().setPrincipal(principal.encode()).setEntry(entry);
       } else {
         addition.getLedgerShardBuilder().setPrincipal(principal.encode()).setEntry(entry);
       }
@@ -87,6 +90,12 @@ public final class GroupAdditions {
                 GroupActivation.newBuilder()
                     .setGroup(config.groupCount() - 1)
                     .setTimestampFloor(floor)));
+  }
+
+  static List<MemberChange> listShards(GroupAddition addition) {
+    return Stream.of(addition.getLedgerShard(), addition.getLedgerStandby())
+        .filter(shard -> !shard.equals(MemberChange.getDefaultInstance()))
+        .toList();
   }
 
   /** Returns an index that no consumer has, and that no change has named. */

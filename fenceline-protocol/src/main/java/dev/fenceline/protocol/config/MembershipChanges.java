@@ -242,9 +242,7 @@ public final class MembershipChanges {
               .build(),
           members);
     }
-    if (addition.hasLedgerShard()) {
-      applyMemberChange(addition.getLedgerShard(), members);
-    }
+    GroupAdditions.listShards(addition).forEach(shard -> applyMemberChange(shard, members));
     for (int index : addition.getConsumersList()) {
       members.computeIfPresent(
           Principal.ofConsumer(index),

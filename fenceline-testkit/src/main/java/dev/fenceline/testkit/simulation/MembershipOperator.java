@@ -56,7 +56,7 @@ public final class MembershipOperator {
     membership.learnChange(signed, keyring);
   }
 
-  /** Adds a group that the consumer streams, starts it, and completes after its activation. */
+  /** Adds a group that every consumer streams, starts it, and completes after its activation. */
   public CompletableFuture<Void> addGroup() {
     ClusterConfig config = membership.getConfig();
     Map<Principal, ClusterConfig.Member> members = new HashMap<>();
@@ -64,7 +64,9 @@ public final class MembershipOperator {
       ClusterPlan.addMember(
           members, Principal.ofReplica(config.groupCount(), index), Set.of(), List.of());
     }
-    submitChange(GroupAdditions.createAddition(config, members, List.of(0)));
+    List<Integer> consumers =
+        config.getPrincipals(Principal.Role.CONSUMER).stream().map(Principal::index).toList();
+    submitChange(GroupAdditions.createAddition(config, members, consumers));
     cluster.startAddedGroup();
     return repeatStep(
         () -> {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Two instances of a shared consumer, and equipment whose commands a test completes. */
@@ -135,6 +136,19 @@ final class ConsumerFailoverScenarioTest {
 
     cluster.runUntil(TAKEOVER_LIMIT, "the standby runs the rest", () -> started.size() == 6);
     assertThat(started).map(ClaimedCommand::id).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void startsInAGroupThatIsAddedLater() {
+    startInstances(ClusterPlan.createDefault(1));
+    scenario.awaitResult(new MembershipOperator(cluster).addGroup());
+
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "an instance is active in the added group",
+        () ->
+            Stream.of(first, second)
+                .anyMatch(node -> node.getExecutor().listGroups().contains(1) && node.isActive(1)));
   }
 
   @Test

@@ -1,0 +1,106 @@
+package dev.fenceline.cli.ledger;
+
+import static dev.fenceline.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.server.storage.backup.BackupManifest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two real shards that keep running while their real group is restored from a backup. */
+final class RestoredStandbyIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String CRANE = "T01/quay/crane";
+
+  @TempDir Path root;
+
+  @Test
+  void keepsAnOutageFromAfterTheBackupAndTakesOver(@TempDir Path backups) throws Exception {
+    runCommand(
+            "cluster",
+            "init",
+            "--directory",
+            root,
+            "--groups=1",
+            "--terminals=1",
+            "--coordinators=1",
+            "--base-port=0",
+            "--ledger-standbys",
+            "--set=min_free_disk_bytes=0")
+        .getOutput();
+    ClusterDirectory directory = ClusterDirectory.open(root);
+    try (var cluster = new LocalCluster(directory)) {
+      cluster.startWithoutGateway();
+      assertThat(commitAndAwaitCommand("kept")).isEqualTo(CommandState.COMMAND_EXECUTED);
+      Path backup = backups.resolve("backup");
+      runCommand("backup", "--directory", root, "--group=0", "--output", backup).getOutput();
+      runCommand("external", "set-down", "--directory", root, CRANE).getOutput();
+      assertThat(commitAndAwaitCommand("lost")).isEqualTo(CommandState.COMMAND_REFUSED);
+
+      restoreGroup(cluster, backup);
+
+      assertThat(commitAndAwaitCommand("lost")).isEqualTo(CommandState.COMMAND_REFUSED);
+      assertThat(commitAndAwaitCommand("new")).isEqualTo(CommandState.COMMAND_REFUSED);
+      try (var ledger = new LedgerClient(directory, Principal.OPERATOR, TIMEOUT)) {
+        await().atMost(TIMEOUT).until(() -> ledger.listUnhealthyShards(0).join().isEmpty());
+        cluster.killMember(
+            Principal.ofConsumer(ledger.readStatus(0).join().getRole().getConsumer()));
+      }
+      assertThat(commitAndAwaitCommand("standby")).isEqualTo(CommandState.COMMAND_REFUSED);
+      runCommand("external", "set-up", "--directory", root, CRANE).getOutput();
+      assertThat(commitAndAwaitCommand("last")).isEqualTo(CommandState.COMMAND_EXECUTED);
+    }
+  }
+
+  private void restoreGroup(LocalCluster cluster, Path backup) throws Exception {
+    ClusterConfig config = cluster.getDirectory().getConfig();
+    List<Principal> replicas = config.getPrincipals(Principal.Role.REPLICA);
+    cluster.kill(replicas);
+    for (Principal replica : replicas) {
+      DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
+    }
+    long sequence = BackupManifest.readManifest(backup, config.clusterId()).certifiedSequence();
+    runCommand(
+            "restore",
+            "--directory",
+            root,
+            "--group=0",
+            "--input",
+            backup,
+            "--restart-group",
+            "--accept-loss-after",
+            sequence)
+        .getOutput();
+    cluster.start(replicas);
+    runCommand("group", "accept-restore", "--directory", root, "--group=0").getOutput();
+  }
+
+  private CommandState commitAndAwaitCommand(String name) {
+    Principal coordinator = Principal.ofCoordinator(0);
+    try (var client =
+            FencelineClient.open(root, coordinator, ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
+        var ledger = new LedgerClient(ClusterDirectory.open(root), coordinator, TIMEOUT)) {
+      List<Branch> branches = List.of(Branch.of(new Effect.ExternalCommand(CRANE, "lift")));
+      var commit =
+          (Outcome.Committed)
+              client.commit(client.createDecisionId("T01/quay", name), branches).join();
+      return ledger.awaitCommandState(commit, CRANE, TIMEOUT).join().getState();
+    }
+  }
+}
