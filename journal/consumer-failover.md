@@ -21,10 +21,28 @@ Only the chosen options were built.
 | Does the ledger report results? | It would win against the real consumer's refusal, and add a row for each command. | No. It answers only for commands that no executor takes. |
 | Does pruning wait for the finished cursor? | A hold in the engine, which nothing would remove after a typing error. | The instance acknowledges only finished blocks. |
 
-Acknowledgements stay a separate request. They belong to one instance's store, are sent every 4 s, and must work under version 3.
+Acknowledgements stay a separate request. They belong to one instance's store, are sent every 4 s, and must work under version 3. A shard acknowledges a command only after its claim,
+so that `external recover` can take the higher of the two as its bound.
 
 A restore discards claims, and no instance can know all of them: another may have taken over in blocks that it never saw.
 So every command up to the bound of the restored timestamps is given up, even by an instance that ran through the restore.
+
+## Measurements
+
+One simulated group got Poisson arrivals of one-command decisions for 10 s, with 0 or 2 executors whose handler returns at once. The simulator charges no CPU time, so the
+signature checks of about 90 updates a second are not in these figures. Times are p50 / p99 in ms, at 150 decisions a second.
+
+| linger of an update | launch and commit, without executors | with | from the commit to the start | blocks with only an update |
+| --- | --- | --- | --- | --- |
+| 20 ms, 3 runs | 6.0 / 17.8 to 18.4 | 6.0 to 6.1 / 18.3 to 18.4 | 23 / 45 to 47 | 28 to 46 of 1,470 |
+| 50 ms (chosen), 3 runs | the same | 6.0 to 6.1 / 17.0 to 18.2 | 23 to 24 / 53 to 58 | 4 to 5 of 1,440 |
+
+The longer linger costs a quiet group: at 10 decisions a second a command starts after 61 to 63 ms instead of 27.
+
+The first runs showed commits 0.6 ms slower with executors, and the wrong guess was the blocks that held only an update. It was the simulator: it sends each block of 1 or 2
+requests to the execution thread, with a random delay. The table is from runs with the production threshold of 24.
+
+In `LedgerFailoverIT`, on a busy machine, a command that committed after the loss of the active shard and its disk was `EXECUTED` after 5.8 s (one run).
 
 ## Verification
 

@@ -49,7 +49,7 @@ final class OutagePublisher {
     localOutages = outages;
     FailoverState state = listedState;
     boolean isOutdated =
-        state == null || state.getRestartEpoch() < restartEpoch
+        (state == null || state.getRestartEpoch() < restartEpoch)
             ? !outages.isEmpty() || (state == null && isShared())
             : createList(state, null) != null;
     if (failover.isEnabled() && isOutdated && lastUpdate.isDone()) {

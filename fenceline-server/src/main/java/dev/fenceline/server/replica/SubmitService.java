@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class SubmitService {
   private static final int MAX_WAITERS_PER_BATCH = 8;
 
+  /** At 150 commits a second, 1 in 2,000 gaps between them is longer. */
+  private static final long FAILOVER_LINGER_MS = 50;
+
   private final FileWithdrawals withdrawals;
   private final Environment environment;
   private final InputParser parser;
@@ -50,6 +53,7 @@ final class SubmitService {
   private long refusalCount;
   private boolean isDispatchScheduled;
   private Scheduler.@Nullable Timer lingerTimer;
+  private long lingerEndNanos;
 
   SubmitService(
       Environment environment,
@@ -152,23 +156,23 @@ final class SubmitService {
       }
       PendingBatch pending = admitBatch(source, batch, Submit.getDefaultInstance(), true);
       if (!results.getIsUrgent()) {
-        startLinger(pending);
+        startLinger(pending, environment.config().getSetting(Setting.FINALIZE_LINGER_MS));
       }
     } catch (RefusalException | IllegalArgumentException _) {
       refusalCount++;
     }
   }
 
-  private void startLinger(PendingBatch pending) {
+  private void startLinger(PendingBatch pending, long durationMs) {
     pending.isLingering = true;
-    if (lingerTimer == null) {
-      lingerTimer =
-          environment
-              .scheduler()
-              .schedule(
-                  TimeUnit.MILLISECONDS.toNanos(
-                      environment.config().getSetting(Setting.FINALIZE_LINGER_MS)),
-                  this::endLinger);
+    long durationNanos = TimeUnit.MILLISECONDS.toNanos(durationMs);
+    long endNanos = environment.scheduler().getMonotonicNanos() + durationNanos;
+    if (lingerTimer == null || endNanos - lingerEndNanos < 0) {
+      if (lingerTimer != null) {
+        lingerTimer.cancel();
+      }
+      lingerEndNanos = endNanos;
+      lingerTimer = environment.scheduler().schedule(durationNanos, this::endLinger);
     }
   }
 
@@ -303,7 +307,7 @@ final class SubmitService {
         && batch.sender().role() == Principal.Role.CONSUMER
         && batch.requests().stream()
             .allMatch(parsed -> parsed.getKind() == Request.KindCase.FAILOVER)) {
-      startLinger(pending);
+      startLinger(pending, FAILOVER_LINGER_MS);
     }
     if (submit.getNextFlushUs() != 0 && !isForwarded && consensus.isLeader()) {
       pool.recordFlush(pending, Integer.toUnsignedLong(submit.getNextFlushUs()) * 1000);

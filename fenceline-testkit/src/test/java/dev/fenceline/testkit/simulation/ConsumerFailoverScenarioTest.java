@@ -191,7 +191,7 @@ final class ConsumerFailoverScenarioTest {
     List<BlockResults> blocks = getChain().subList(firstIndex, getChain().size());
 
     assertThat(blocks.stream().filter(ConsumerFailoverScenarioTest::hasOnlyUpdates).count())
-        .isLessThan(blocks.size() / 20);
+        .isLessThan(blocks.size() / 100);
   }
 
   private static boolean hasOnlyUpdates(BlockResults block) {
