@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Two instances of a shared consumer, and equipment whose commands a test completes. */
@@ -138,6 +139,19 @@ final class ConsumerFailoverScenarioTest {
   }
 
   @Test
+  void startsInAGroupThatIsAddedLater() {
+    startInstances(ClusterPlan.createDefault(1));
+    scenario.awaitResult(new MembershipOperator(cluster).addGroup());
+
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "an instance is active in the added group",
+        () ->
+            Stream.of(first, second)
+                .anyMatch(node -> node.getExecutor().listGroups().contains(1) && node.isActive(1)));
+  }
+
+  @Test
   void addsNoBlockToAnIdleGroup() {
     startInstances(ClusterPlan.createDefault(1));
     scenario.commitCommands(0, 1, Duration.ofSeconds(10));
@@ -177,7 +191,7 @@ final class ConsumerFailoverScenarioTest {
     List<BlockResults> blocks = getChain().subList(firstIndex, getChain().size());
 
     assertThat(blocks.stream().filter(ConsumerFailoverScenarioTest::hasOnlyUpdates).count())
-        .isLessThan(blocks.size() / 20);
+        .isLessThan(blocks.size() / 100);
   }
 
   private static boolean hasOnlyUpdates(BlockResults block) {
