@@ -76,7 +76,7 @@ abstract class ClientCommand implements Callable<Integer> {
     return isSuccess ? 0 : 1;
   }
 
-  private Principal selectPrincipal(ClusterDirectory directory) {
+  Principal selectPrincipal(ClusterDirectory directory) {
     if (coordinatorIndex != null) {
       return Principal.ofCoordinator(coordinatorIndex);
     }
