@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -13,17 +17,33 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.util.Environment;
 
 /** The RocksDB configuration, shared by a store's current database and its replacement. */
 final class RocksOptions implements AutoCloseable {
   /** Above the size at which {@link Database} flushes, so that RocksDB rarely does so itself. */
   private static final long WRITE_BUFFER_BYTES = 96 << 20;
+
+  /**
+   * Below the launcher's MALLOC_MMAP_THRESHOLD_, so that a memtable reuses the memory of the last
+   * one. Mapped blocks would cost a page fault for every 4 KiB written.
+   */
+  private static final long ARENA_BLOCK_BYTES = 256 << 10;
+
+  /**
+   * RocksDB rewrites a last-level table once the views that were open during its compaction close.
+   * After this delay, the next compaction has usually replaced the table.
+   */
+  private static final Duration STATE_REWRITE_DELAY = Duration.ofMinutes(10);
 
   private static final long MIN_STATE_BLOB_BYTES = 1 << 10;
 
@@ -36,10 +56,14 @@ final class RocksOptions implements AutoCloseable {
   /** Leaves the outbox no further level, in which the tombstones of pruning would wait. */
   private static final double OUTBOX_LEVEL_MULTIPLIER = 1 << 20;
 
+  /** The instances in this process, whose databases all share RocksDB's two thread pools. */
+  private static final AtomicInteger OPEN_STORE_COUNT = new AtomicInteger();
+
   private final Cache cache;
   private final BloomFilter filter = new BloomFilter(10);
   private final CompressionOptions outboxCompression =
       new CompressionOptions().setLevel(1).setEnabled(true);
+  private final SstPartitionerFactory keySpacePartitioner = new SstPartitionerFixedPrefixFactory(1);
   private final DBOptions databaseOptions;
   private final ColumnFamilyOptions stateOptions;
   private final ColumnFamilyOptions outboxOptions;
@@ -51,6 +75,7 @@ final class RocksOptions implements AutoCloseable {
 
   /** Needs {@link #loadLibrary} first. */
   RocksOptions(long cacheBytes, int replicaIndex) {
+    OPEN_STORE_COUNT.incrementAndGet();
     cache = new LRUCache(cacheBytes, 2, false, 0.6);
     databaseOptions =
         new DBOptions()
@@ -72,7 +97,10 @@ final class RocksOptions implements AutoCloseable {
             .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(3);
     stateOptions =
-        createFamilyOptions()
+        createFamilyOptions(STATE_REWRITE_DELAY)
+            // Collecting a blob file rewrites each table that refers to it, several times in a row.
+            // So no table mixes lease pages with decisions. See journal/compaction-cost.md.
+            .setSstPartitionerFactory(keySpacePartitioner)
             // Each compaction of level 0 rewrites most of the next level, so it should be rare.
             .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNTS.get(replicaIndex))
             .setLevel0SlowdownWritesTrigger(36)
@@ -93,7 +121,7 @@ final class RocksOptions implements AutoCloseable {
     // Results collect uncompressed in the level above the last. From there each is compressed once,
     // with its neighbors, into a table that only pruning rewrites. See journal/disk-footprint.md.
     outboxOptions =
-        createFamilyOptions()
+        createFamilyOptions(Duration.ZERO)
             .setOptimizeFiltersForHits(true)
             .setMaxBytesForLevelBase(UNCOMPRESSED_OUTBOX_BYTES)
             .setMaxBytesForLevelMultiplier(OUTBOX_LEVEL_MULTIPLIER)
@@ -124,8 +152,13 @@ final class RocksOptions implements AutoCloseable {
     Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
   }
 
-  /** Returns options that the caller closes. */
+  /** Returns options that the caller closes. New pool threads inherit the caller's priority. */
   DBOptions createDatabaseOptions(boolean isNew) {
+    // Each other store may block two threads of a pool, with its database and its replacement.
+    int threadCount = 2 * OPEN_STORE_COUNT.get() - 1;
+    Env.getDefault()
+        .incBackgroundThreadsIfNeeded(threadCount, Priority.HIGH)
+        .incBackgroundThreadsIfNeeded(threadCount, Priority.LOW);
     return new DBOptions(databaseOptions)
         .setCreateIfMissing(isNew)
         .setCreateMissingColumnFamilies(isNew);
@@ -140,10 +173,12 @@ final class RocksOptions implements AutoCloseable {
 
   @Override
   public void close() {
+    OPEN_STORE_COUNT.decrementAndGet();
     outboxOptions.close();
     stateOptions.close();
     databaseOptions.close();
     outboxCompression.close();
+    keySpacePartitioner.close();
     filter.close();
     cache.close();
   }
@@ -162,8 +197,13 @@ final class RocksOptions implements AutoCloseable {
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
-  private ColumnFamilyOptions createFamilyOptions() {
-    return new ColumnFamilyOptions()
+  private ColumnFamilyOptions createFamilyOptions(Duration rewriteDelay) {
+    // The Java API has no setter for this option.
+    Properties properties = new Properties();
+    properties.setProperty(
+        "bottommost_file_compaction_delay", String.valueOf(rewriteDelay.toSeconds()));
+    return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+        .setArenaBlockSize(ARENA_BLOCK_BYTES)
         .setTableFormatConfig(createTableConfig())
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(2)
