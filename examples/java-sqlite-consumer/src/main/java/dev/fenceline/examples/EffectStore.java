@@ -117,6 +117,7 @@ final class EffectStore implements AutoCloseable {
         }
       }
       store.upgradeSchema();
+      store.executeUpdate("CREATE TEMP TABLE running_commands (resource TEXT PRIMARY KEY)");
       store.sharedConsumer = store.loadSharedConsumer();
     } catch (SQLException exception) {
       store.close();
@@ -222,6 +223,10 @@ final class EffectStore implements AutoCloseable {
                         UPDATE effects SET command_state = 'UNKNOWN'
                         WHERE id = (
                           SELECT min(id) FROM effects WHERE command_state = 'PENDING' AND group_id = ?)
+                        AND resource NOT IN (SELECT resource FROM temp.running_commands)
+                        AND NOT EXISTS (
+                          SELECT 1 FROM effects AS earlier WHERE earlier.command_state = 'PENDING'
+                          AND earlier.id < effects.id AND earlier.resource = effects.resource)
                         RETURNING id, resource, text
                         """,
                         group);
@@ -232,6 +237,7 @@ final class EffectStore implements AutoCloseable {
             }
           });
       if (!taken.isEmpty()) {
+        executeUpdate("INSERT INTO temp.running_commands VALUES (?)", taken.get(0).resource());
         return taken.get(0);
       }
       wait();
@@ -241,10 +247,18 @@ final class EffectStore implements AutoCloseable {
   /** Returns a command that {@link #takeCommand} has marked, and that has not started. */
   synchronized void returnCommand(Command command) throws SQLException {
     executeUpdate("UPDATE effects SET command_state = 'PENDING' WHERE id = ?", command.id());
+    releaseResource(command);
   }
 
   synchronized void finishCommand(Command command) throws SQLException {
     executeUpdate("UPDATE effects SET command_state = 'EXECUTED' WHERE id = ?", command.id());
+    releaseResource(command);
+  }
+
+  /** After a zone move, the resource's next command is in another group, whose thread waits. */
+  private void releaseResource(Command command) throws SQLException {
+    executeUpdate("DELETE FROM temp.running_commands WHERE resource = ?", command.resource());
+    notifyAll();
   }
 
   @Override

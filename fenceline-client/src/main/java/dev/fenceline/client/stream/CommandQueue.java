@@ -45,6 +45,7 @@ final class CommandQueue {
   private final Predicate<String> resourceFilter;
   private long deliveredSequence;
   private long significantSequence;
+  private long zoneMoveSequence;
 
   CommandQueue(int group, Predicate<String> resourceFilter, long startSequence) {
     this.group = group;
@@ -67,6 +68,9 @@ final class CommandQueue {
       }
     }
     deliveredSequence = block.getSequence();
+    if (block.block().hasZoneMoveResult()) {
+      zoneMoveSequence = deliveredSequence;
+    }
     if (!block.block().isMaintenance()) {
       significantSequence = deliveredSequence;
     }
@@ -86,6 +90,11 @@ final class CommandQueue {
   boolean hasWorkAfter(long finishedCursor) {
     return !entries.isEmpty()
         || significantSequence > CommandCursors.getCoveredSequence(finishedCursor);
+  }
+
+  /** A zone move waits for the finished cursor, so no heartbeat interval may delay it. */
+  boolean hasZoneMoveAfter(long finishedCursor) {
+    return zoneMoveSequence > CommandCursors.getCoveredSequence(finishedCursor);
   }
 
   /** Returns the cursor before the first command that is not done. */

@@ -42,11 +42,13 @@ public final class ExecutorEndpoint implements CommandExecutor {
     Environment environment = consumer.getEnvironment();
     this.scheduler = environment.scheduler();
     this.consumer = consumer;
+    var gate = new MovedCommandGate(environment);
     consumer.visitGroups(
         group ->
             startGroup(
                 group,
-                new GroupExecutor(environment, consumer.getStreams(), group, options, handler)));
+                new GroupExecutor(
+                    environment, consumer.getStreams(), gate, group, options, handler)));
     // Without its key or its thread, an instance can report nothing more.
     var unused =
         consumer

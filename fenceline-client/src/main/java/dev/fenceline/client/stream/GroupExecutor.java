@@ -56,6 +56,7 @@ final class GroupExecutor {
   final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Environment environment;
   private final StreamConsumer streams;
+  private final MovedCommandGate gate;
   private final int group;
   private final ExecutorOptions options;
   private final Function<ClaimedCommand, CompletableFuture<CommandResult>> handler;
@@ -85,11 +86,13 @@ final class GroupExecutor {
   GroupExecutor(
       Environment environment,
       StreamConsumer streams,
+      MovedCommandGate gate,
       int group,
       ExecutorOptions options,
       Function<ClaimedCommand, CompletableFuture<CommandResult>> handler) {
     this.environment = environment;
     this.streams = streams;
+    this.gate = gate;
     this.group = group;
     this.options = options;
     this.handler = handler;
@@ -159,6 +162,7 @@ final class GroupExecutor {
     }
     FailoverState state = role.findState();
     if (state != null) {
+      gate.recordState(group, state);
       updateSubscription(state);
       startCommands(state);
     }
@@ -236,6 +240,7 @@ final class GroupExecutor {
       }
       var block = (VerifiedBlock) delivered;
       queue.addBlock(block);
+      gate.recordSeals(block.block());
       for (FailoverResult result : block.block().listFailoverResults()) {
         role.onStreamState(result.getState());
         streams.getFailoverChannel().onStreamResult(result);
@@ -296,6 +301,8 @@ final class GroupExecutor {
         classifyEntry(entry, state);
       }
       if (entry.phase == CommandQueue.Phase.CLAIMED
+          && (options.acknowledgesBlocks()
+              || gate.isOpen(group, entry.command.resource(), entry.id.commitTimestamp()))
           && busyResources.add(entry.command.resource())) {
         startCommand(entry, state);
       }
@@ -372,6 +379,8 @@ final class GroupExecutor {
     boolean isDue =
         !reports.isEmpty()
             || isHeartbeatDue
+            || (queue.hasZoneMoveAfter(state.getFinishedCursor())
+                && update.getFinishedCursor() > state.getFinishedCursor())
             || queue.hasUnclaimedThrough(update.getClaimedCursor())
             || (hasCommands && queue.entries.getFirst().cursor <= update.getFinishedCursor());
     return isDue ? update : null;

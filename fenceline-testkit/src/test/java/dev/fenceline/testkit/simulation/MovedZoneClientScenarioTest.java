@@ -14,18 +14,24 @@ import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.SnapshotPage;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.Watch;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.ZoneFreeze;
 import dev.fenceline.protocol.wire.ZoneMovePhase;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
@@ -49,14 +55,21 @@ final class MovedZoneClientScenarioTest {
   private static final String ZONE = ClusterPlan.getZone(0);
   private static final String ACCOUNT = ZONE + "/account";
 
-  private final Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
-  private final SimulatedCluster cluster = scenario.cluster;
-  private final MembershipOperator operator = new MembershipOperator(cluster);
+  private Scenario scenario;
+  private SimulatedCluster cluster;
+  private MembershipOperator operator;
   private ZoneMoveStatus target = ZoneMoveStatus.getDefaultInstance();
 
-  /** The default monitor expects each resource in one group. */
   @BeforeEach
-  void setOracle() {
+  void startCluster() {
+    startCluster(0);
+  }
+
+  /** The default monitor expects the operator's own procedure. */
+  private void startCluster(int executorCount) {
+    scenario = new Scenario(ClusterPlan.createDefault(2), executorCount);
+    cluster = scenario.cluster;
+    operator = new MembershipOperator(cluster);
     cluster
         .getMonitor()
         .setRestoreOracle(
@@ -188,7 +201,85 @@ final class MovedZoneClientScenarioTest {
     scenario.awaitResult(watch.getTermination());
   }
 
+  @Test
+  void sealsWithinTheFreezeBesideAnExecutor() {
+    startCluster(1);
+    startExecutor(
+        ExecutorOptions.forSharedConsumer(1),
+        new ArrayList<>(),
+        CompletableFuture.completedFuture(CommandResult.ofExecuted("")));
+    commitCommand("early");
+    startMove();
+    commitLine("last");
+    submitFreeze(600);
+    sealZone();
+  }
+
+  @Test
+  void startsNoCommandInTheTargetBeforeTheSourceHasFinished() {
+    startCluster(1);
+    List<String> started = new ArrayList<>();
+    var result = new CompletableFuture<CommandResult>();
+    ExecutorNode executor =
+        startExecutor(
+            ExecutorOptions.forSharedConsumer(1).withoutAcknowledgements(), started, result);
+    commitCommand("before");
+    freezeZone(2_000);
+    // This stands for the subscription that acknowledges beside such an executor.
+    Position head =
+        scenario.awaitResult(
+            cluster.getConsumer().getEffects().readCertifiedHead(0, Scenario.TIMEOUT));
+    Request acknowledgement =
+        Request.newBuilder()
+            .setAcknowledge(ConsumerAcknowledgement.newBuilder().setSequence(head.getSequence()))
+            .build();
+    scenario.submitBatch(
+        executor,
+        0,
+        Submit.newBuilder()
+            .setBatch(
+                Batches.signBatch(
+                        cluster.createKeyring(executor.getPrincipal()),
+                        0,
+                        List.of(acknowledgement),
+                        1)
+                    .batch())
+            .build());
+    sealZone();
+    commitCommand("after");
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(started).containsExactly("before");
+    result.complete(CommandResult.ofExecuted(""));
+    cluster.runUntil(Scenario.TIMEOUT, "the next command starts", () -> started.contains("after"));
+  }
+
+  private ExecutorNode startExecutor(
+      ExecutorOptions options, List<String> started, CompletableFuture<CommandResult> result) {
+    var executor =
+        new ExecutorNode(
+            cluster,
+            Principal.ofConsumer(1),
+            options,
+            (_, command) -> {
+              started.add(command.text());
+              return result;
+            });
+    executor.start();
+    return executor;
+  }
+
+  private void commitCommand(String name) {
+    scenario.awaitCommit(
+        startCommit(0, name, Branch.of(new Effect.ExternalCommand(ZONE + "/crane", name))));
+  }
+
   private void freezeZone(int durationMs) {
+    startMove();
+    submitFreeze(durationMs);
+  }
+
+  private void startMove() {
     Position head =
         scenario.awaitResult(
             cluster.getConsumer().getEffects().readCertifiedHead(1, Scenario.TIMEOUT));
@@ -202,6 +293,9 @@ final class MovedZoneClientScenarioTest {
     cluster.runFor(Duration.ofSeconds(1));
     submitStep(1, ZoneMoveRequest.newBuilder().setClear(true));
     copyPages();
+  }
+
+  private void submitFreeze(int durationMs) {
     submitStep(
         0,
         ZoneMoveRequest.newBuilder().setFreeze(ZoneFreeze.newBuilder().setDurationMs(durationMs)));
