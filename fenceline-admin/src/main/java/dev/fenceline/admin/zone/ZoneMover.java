@@ -18,6 +18,8 @@ import java.util.List;
 /** Starts, continues, cancels and purges zone moves. See docs/zone-move-protocol.md. */
 public final class ZoneMover {
   /**
+   * The limits of one command.
+   *
    * @param bytesPerSecond limits the scan and the purge; the zone's new changes are never delayed
    * @param timeout the longest time without progress
    */
@@ -32,6 +34,8 @@ public final class ZoneMover {
   }
 
   /**
+   * A move that has ended.
+   *
    * @param pause from the last freeze, or else the seal, to the activation; zero if an earlier
    *     command has sealed the zone
    */

@@ -5,7 +5,6 @@ import dev.fenceline.admin.zone.ZoneMovePreflight;
 import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.ZoneMoveStart;
 import java.io.IOException;
@@ -63,8 +62,7 @@ final class MoveZoneCommand extends ZoneTransferCommand {
   }
 
   @Override
-  void runCommand(ClusterDirectory directory, NetworkZoneMoveAccess access)
-      throws IOException, InterruptedException {
+  void runCommand(NetworkZoneMoveAccess access) throws IOException {
     ZoneMover mover = createMover(access, freezeTimeoutMs);
     ZoneMove move = access.getConfig().log().findOpenZoneMove();
     if (move != null && !isNamed(move)) {
@@ -84,7 +82,7 @@ final class MoveZoneCommand extends ZoneTransferCommand {
         printLine("%s is in group %d.".formatted(selector, target));
         return;
       }
-      move = startMove(directory, access, mover, start.get());
+      move = startMove(access, mover, start.get());
     } else {
       printNote("Continuing move %d.".formatted(move.id()));
     }
@@ -116,11 +114,8 @@ final class MoveZoneCommand extends ZoneTransferCommand {
   }
 
   private ZoneMove startMove(
-      ClusterDirectory directory,
-      NetworkZoneMoveAccess access,
-      ZoneMover mover,
-      ZoneMoveStart.Builder start)
-      throws IOException, InterruptedException {
+      NetworkZoneMoveAccess access, ZoneMover mover, ZoneMoveStart.Builder start)
+      throws IOException {
     ClusterConfig config = access.getConfig();
     ZoneMovePreflight.checkConsumers(config, start);
     if (!endsStreams) {

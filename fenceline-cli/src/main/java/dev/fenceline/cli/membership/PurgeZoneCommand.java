@@ -3,7 +3,6 @@ package dev.fenceline.cli.membership;
 import dev.fenceline.admin.zone.NetworkZoneMoveAccess;
 import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.server.storage.backup.BackupManifest;
@@ -26,7 +25,7 @@ final class PurgeZoneCommand extends ZoneTransferCommand {
   List<Path> backups = new ArrayList<>();
 
   @Override
-  void runCommand(ClusterDirectory directory, NetworkZoneMoveAccess access) throws IOException {
+  void runCommand(NetworkZoneMoveAccess access) throws IOException {
     ClusterConfig config = access.getConfig();
     ZoneMover mover = createMover(access, ZoneMover.Options.DEFAULT_FREEZE_TIMEOUT_MS);
     List<BackupManifest> manifests = new ArrayList<>();

@@ -44,8 +44,7 @@ abstract class ZoneTransferCommand implements Callable<Integer> {
 
   private long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
 
-  abstract void runCommand(ClusterDirectory directory, NetworkZoneMoveAccess access)
-      throws IOException, InterruptedException;
+  abstract void runCommand(NetworkZoneMoveAccess access) throws IOException;
 
   void checkOptions() {
     checkUsage(bytesPerSecond > 0, "--bytes-per-second must be positive");
@@ -54,11 +53,11 @@ abstract class ZoneTransferCommand implements Callable<Integer> {
   }
 
   @Override
-  public final Integer call() throws IOException, InterruptedException {
+  public final Integer call() throws IOException {
     checkOptions();
     ClusterDirectory directory = directoryOption.open();
     try (var access = new NetworkZoneMoveAccess(directory, getTimeout())) {
-      runCommand(directory, access);
+      runCommand(access);
     }
     return 0;
   }

@@ -62,8 +62,8 @@ final class ZoneMoveOperator {
       int index = Math.floorMod(seed, COUNT);
       int interruptionCount = Interruption.values().length;
       return new Plan(
-          Interruption.values()[index % interruptionCount],
-          Step.values()[index / interruptionCount / 2],
+          List.of(Interruption.values()).get(index % interruptionCount),
+          List.of(Step.values()).get(index / interruptionCount / 2),
           index / interruptionCount % 2 == 0);
     }
 

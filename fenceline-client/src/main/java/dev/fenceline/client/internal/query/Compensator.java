@@ -22,6 +22,7 @@ import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -139,7 +140,7 @@ public final class Compensator {
   /** A part that a restore has lost entirely has left nothing to reverse. */
   private static List<Reversal> createReversals(BranchParts parts) {
     parts.checkAnswered();
-    if (parts.unrecordedGroups.stream().anyMatch(parts.lostGroups::contains)) {
+    if (!Collections.disjoint(parts.unrecordedGroups, parts.lostGroups)) {
       // A restore has lost the record of effects that a zone move has copied to another group.
       parts.checkApplied();
     }
