@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** Measures each zone's commit rate in the verified streams, and its size in the replicas. */
 public final class ZoneSurvey {
   /**
+   * One zone's load and size.
+   *
    * @param resourceCount absent while the zone's group is the target of a move
    * @param diskBytes absent unless 5 replicas report it
    */
