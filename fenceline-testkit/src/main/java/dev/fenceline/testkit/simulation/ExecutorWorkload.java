@@ -133,31 +133,31 @@ final class ExecutorWorkload {
 
   /** Returns the action that ends the fault. */
   private Runnable injectFault(ExecutorNode victim) {
-    switch (sampler.drawIndex(4)) {
+    return switch (sampler.drawIndex(4)) {
       case 0 -> {
         countEvent.accept("executor_kills");
         victim.kill();
-        return victim::start;
+        yield victim::start;
       }
       case 1 -> {
         countEvent.accept("executor_power_losses");
         victim.cutPower();
-        return victim::start;
+        yield victim::start;
       }
       case 2 -> {
         countEvent.accept("executor_pauses");
         SimulatedProcess process = victim.getProcess();
         process.pause();
-        return process::resume;
+        yield process::resume;
       }
       default -> {
         countEvent.accept("executor_partitions");
-        return cluster
+        yield cluster
             .getNetwork()
             .partitionHosts(
                 List.of(victim.getPrincipal()),
                 cluster.getConfig().getPrincipals(Principal.Role.REPLICA));
       }
-    }
+    };
   }
 }
