@@ -166,6 +166,7 @@ final class ZoneMoveRequests {
     return row.getExportCursor().getStage() == ZoneCursor.Stage.COMPLETE
         && row.getOpenPage().isEmpty()
         && row.getDigest().equals(digest)
+        && state.retention.getHeldSequence() >= row.getLastChangeSequence()
         && findSlowestConsumer().stream()
             .allMatch(slowest -> slowest.getAcknowledgedSequence() >= row.getLastChangeSequence())
         && describeUnsettled(ZoneMoveStatus.newBuilder()).getUnsettledCount() == 0;

@@ -160,7 +160,7 @@ final class TestZoneMoves {
     return commitAttempt(createAttempt(cluster.createDecision(), group, effects));
   }
 
-  private void applyChange(MembershipChange.Builder change) {
+  void applyChange(MembershipChange.Builder change) {
     SignedChange signed =
         MembershipChanges.signChange(config, new DigestKeyring(Principal.OPERATOR), change);
     config = MembershipChanges.applyChanges(config, List.of(signed));

@@ -23,6 +23,8 @@ import dev.fenceline.protocol.wire.HistoryAnswer;
 import dev.fenceline.protocol.wire.HistoryQuery;
 import dev.fenceline.protocol.wire.HistoryRecord;
 import dev.fenceline.protocol.wire.LeaseRecord;
+import dev.fenceline.protocol.wire.MemberChange;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReleaseReason;
@@ -248,6 +250,19 @@ class ZoneMoveTest {
 
     cluster.getGroup(0).acknowledgeBlocks(0);
     assertThat(moves.requestSeal().result().getZoneMove().hasSeal()).isTrue();
+  }
+
+  @Test
+  void refusesSealWhileBlocksAreHeldForRemovedShard() {
+    cluster.commitEffects(postLine(ACCOUNT, 1));
+    MemberChange.Builder removal =
+        MemberChange.newBuilder()
+            .setPrincipal(Principal.ofConsumer(0).encode())
+            .setHoldsUndeliveredBlocks(true);
+    moves.applyChange(MembershipChange.newBuilder().setMember(removal));
+    moves.startMove(ZONE, 0, 1);
+
+    assertThat(moves.trySeal().result().getZoneMove().hasSeal()).isFalse();
   }
 
   @Test

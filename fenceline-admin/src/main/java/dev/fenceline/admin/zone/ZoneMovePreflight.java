@@ -152,6 +152,14 @@ public final class ZoneMovePreflight {
                     .formatted(group, activeCount, Quorums.QUORUM));
           }
         });
+    if (Objects.requireNonNull(statuses.get(start.getSource())).values().stream()
+            .filter(ReplicaStatus::hasHeldSequence)
+            .count()
+        >= Quorums.WEAK_QUORUM) {
+      throw new ConfigException(
+          "group=%d holds blocks for a removed ledger shard, whose commands must run first; give it a shard"
+              .formatted(start.getSource()));
+    }
     // Two liars can neither raise nor lower the third-highest value beyond the honest ones.
     long zoneBytes =
         Objects.requireNonNull(statuses.get(start.getSource())).values().stream()

@@ -101,6 +101,17 @@ class ZoneMovePreflightTest {
   }
 
   @Test
+  void refusesSourceThatHoldsBlocksForRemovedShard() {
+    Map<Integer, ReplicaStatus> source = createStatuses(7, 0, 0);
+    source.replaceAll((_, status) -> status.toBuilder().setHeldSequence(3).build());
+
+    assertThatThrownBy(
+            () ->
+                ZoneMovePreflight.checkGroups(START, Map.of(0, source, 2, createStatuses(7, 0, 0))))
+        .hasMessageContaining("removed ledger shard");
+  }
+
+  @Test
   void refusesPurgeWithoutBackup() {
     ClusterConfig config = createConfig();
     ZoneMove move = new ZoneMove(1, "T01/a", 0, 2, ZoneMove.State.COMPLETED);
