@@ -48,3 +48,16 @@ The target repeats each page in its stream. That was meant for its consumers, an
 Without a move, a part costs one test of a flag, and each effect one test of a null reference. After the first move, each resource caches its placement, and each attempt looks up its home in a map.
 
 An import changes rows that the redo log cannot repeat, so the target flushes its resources at each checkpoint during the copy.
+
+## Figures
+
+The machine ran other work, with load averages of 40 to 100 on 32 cores, so the times are upper bounds.
+
+| run | result |
+| --- | --- |
+| The engine alone, 30,000 commits of 12 effects, best CPU time of 14 passes, 3 alternating runs | 6.2 to 8.8 µs for each commit before, and 6.3 to 8.9 µs after. The noise hides any difference. |
+| 2 groups on 8 cores at 60 to 100 decisions a second, 8 moves | Pauses of 17, 20, 29, 43, 82, 167, 173 and 641 ms, and no refused decision |
+| A zone with about 400,000 leases, 5.8 MiB on disk | 21 MiB of pages. The command took 31 s at the default rate, and 23 s for the move back without a limit. |
+| `simulate --zone-moves`, seeds 0 to 79 | 298 completed moves, 168 returns and 31 cancellations. Each of the 5 interruptions hit each of the 8 steps at least twice. |
+
+The effect of a copy on the other zones' p99 is not measured: the p99 of all commits varied between 27 and 393 ms from second to second in that run. It needs a quiet machine.

@@ -49,6 +49,9 @@ abstract class ZoneTransferCommand implements Callable<Integer> {
   void checkOptions() {
     checkUsage(bytesPerSecond > 0, "--bytes-per-second must be positive");
     checkUsage(timeoutMs > 0, "--timeout-ms must be positive");
+    checkUsage(
+        selector.split("/", -1).length == 2,
+        "ZONE=%s; expected TERMINAL/ZONE or TERMINAL/*".formatted(Names.quote(selector)));
     Names.checkZone(selector);
   }
 
