@@ -64,6 +64,8 @@ class CompactionCostTest {
     Snapshot view = rocks.getSnapshot();
     writeAndCompact();
     List<String> decisionTables = listTables(KeySpace.NAMED_DECISION);
+    // RocksDB does not rewrite the table that has the latest write.
+    rocks.put(KeySpace.ENGINE.createKey(0), new byte[1]);
 
     rocks.releaseSnapshot(view);
     awaitCompactions();
