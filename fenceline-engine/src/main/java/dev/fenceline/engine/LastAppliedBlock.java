@@ -24,9 +24,12 @@ public final class LastAppliedBlock {
   }
 
   public void recordBlock(long sequence, BlockResults block) {
-    if (block.getResultsList().stream()
-        .anyMatch(result -> Results.getKind(result) == Result.KindCase.APPLIED)) {
-      appliedSequence = sequence;
+    // Applied results follow the replies.
+    for (int index = block.getResultsCount() - 1; index >= 0; index--) {
+      if (Results.getKind(block.getResults(index)) == Result.KindCase.APPLIED) {
+        appliedSequence = sequence;
+        return;
+      }
     }
   }
 

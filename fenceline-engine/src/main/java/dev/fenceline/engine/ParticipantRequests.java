@@ -160,8 +160,10 @@ final class ParticipantRequests {
       state.authorizer.checkTimestampProof();
       Vote vote = voter.castVote(attempt, decisionId, request.getAgeProof(), parts);
       if (attempt.isParallel() && !vote.hasDeclined()) {
-        parallelAttempts.countOwnVote(
-            Objects.requireNonNull(state.reservations.findAttempt(decisionId, attempt.id())), vote);
+        ReservedAttempt own =
+            Objects.requireNonNull(state.reservations.findAttempt(decisionId, attempt.id()));
+        parallelAttempts.countOwnVote(own, vote);
+        return own.vote();
       }
       return Results.encodeVote(vote);
     } catch (RefusalException exception) {
