@@ -29,3 +29,29 @@ Together they read 2.5 million keys, of which the first job had about 0.5 millio
 | Ingest the outbox's tables | They would be durable ahead of the state, which views and backups do not allow. Not built. |
 
 `CompactionCostTest` covers both changes.
+
+## Gain
+
+In the same two groups, a compaction and its rewrites now read 0.63 million keys in 0.66 s, for a first job of 0.55 million. That is one run, on a more loaded machine.
+
+For a larger state, a throwaway driver made 144 flushes with the key spaces and sizes of a recorded group at 7,000/s in four groups, and synthetic values: 11 million keys and about 0.9 GB in all.
+It waited for the compactions after each flush. Cells are single runs at a load average of 50 to 100; the key counts do not depend on that load.
+
+| options | sequential names: compaction CPU time, s; million keys written | random names |
+| --- | --- | --- |
+| before | 55.8; 95 | 52.5; 88 |
+| the delay alone | 38.3; 68 | |
+| a table for each key space alone | 34.5; 66 | |
+| **both** | 32.5; 60, and 29.8 in a repeat | 36.2; 57 |
+| both, and a base level of 64 MiB | 30.3; 62 | 36.3; 64 |
+| both, and tables of 16 MiB | 31.0; 60 | |
+| both, a base level of 96 MiB and tables of 16 MiB | 24.9; 52 | 26.6; 51 |
+
+The last row was not taken: it saves about 0.5% of a replica's CPU time, and has three times the files. With both changes, blob files were 22% larger at the end with sequential names, and equal with random ones. They vary by more between two collections.
+
+Half of the remaining keys are the change index, which has a row for each changed key. Packing those rows would change what peers send in a catch-up, and was not built.
+
+## Memtables
+
+RocksDB allocated them in blocks of 1 MiB, above the launcher's mmap threshold, so every page of every memtable was faulted in anew: 1.1% of a saturated profile.
+With blocks of 256 KiB, the profile has no such faults above 0.25%. In a replay the checkpoint thread took 9.5 and 9.0 us a commit, against 10.4 and 9.5.

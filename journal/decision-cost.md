@@ -74,6 +74,8 @@ Signature checks took 9.6%, launches 6.6%, sockets 6.3% and parsing 4.9%. No cla
 
 ## What remains
 
+[A later entry](execution-limits.md) has the figures of these designs.
+
 | design | why it was not built |
 | --- | --- |
 | Apply a queued commit's resources together | A reservation on one resource would then delay reads and delivery of the commit's other resources, and through their queues those of the whole group. |
