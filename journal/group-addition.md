@@ -1,7 +1,7 @@
 # Adding groups
 
 The group count was fixed by `cluster init`. The one thing that depends on it in replicated state is the commit timestamp,
-which is congruent to its home group modulo the count.
+which is congruent to the group that issued it modulo the count.
 
 | option | result |
 | --- | --- |

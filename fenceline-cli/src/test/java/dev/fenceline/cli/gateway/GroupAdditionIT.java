@@ -54,9 +54,8 @@ class GroupAdditionIT {
         assertThat(runCommand("group add").getOutput()).contains("Added group 1.");
         runCommand("cluster start").getOutput();
         runCommand("terminal add T02 --groups 1 --grant 0,1").getOutput();
-        Outcome.Committed late = commitLines(client, "late", "T02/bank", "T01/bank");
+        commitLines(client, "late", "T02/bank", "T01/bank");
 
-        assertThat(late.commitTimestamp() % 2).isOne();
         assertThat(findLine(lines, "T02/bank/account")).contains("late");
         try (Stream<String> resumed =
             gateway.openStream("/v1/effects?prefix=T0&cursor=" + earlyCursor)) {
@@ -74,9 +73,15 @@ class GroupAdditionIT {
         await().until(() -> gateway.getJson("/v1/status").get("groups").size() == 2);
 
         restoreFirstGroup(cluster);
-        assertThat(commitLines(client, "restored", "T01/bank", "T02/bank").commitTimestamp() % 2)
-            .isZero();
+        commitLines(client, "restored", "T01/bank", "T02/bank");
         assertThat(client.readResource("T01/bank/account").join().balance()).isEqualTo(3);
+        // Any voter can issue the timestamp of a commit that spans groups.
+        for (int index = 0; index < 8; index++) {
+          assertThat(commitLines(client, "single-" + index, "T01/bank").commitTimestamp() % 2)
+              .isZero();
+          assertThat(commitLines(client, "single-" + index, "T02/bank").commitTimestamp() % 2)
+              .isOne();
+        }
       } finally {
         runCommand("cluster stop").getOutput();
       }

@@ -87,8 +87,8 @@ final class GroupAdditionScenarioTest {
     cluster.listReplicas(0).forEach(Node::cutPower);
     cluster.listReplicas(0).forEach(Node::start);
 
-    assertThat(scenario.awaitCommit(startCommit("T01/z-0", getHome(2))).commitTimestamp() % 4)
-        .isZero();
+    scenario.awaitCommit(startCommit("T01/z-0", getHome(2)));
+    assertThat(scenario.awaitCommit(startCommit("T01/z-0")).commitTimestamp() % 4).isZero();
     scenario.awaitSettlement();
   }
 
