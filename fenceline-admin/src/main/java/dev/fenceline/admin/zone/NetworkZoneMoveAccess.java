@@ -8,6 +8,7 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MembershipLog;
@@ -67,7 +68,16 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
           .filter(group -> !getConfig().log().isExcluded(group))
           .forEach(group -> replies.put(group, session.readStatuses(group, request)));
       Map<Integer, Map<Integer, ReplicaStatus>> statuses = new TreeMap<>();
-      replies.forEach((group, reply) -> statuses.put(group, reply.join()));
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      for (var reply : replies.entrySet()) {
+        Map<Integer, ReplicaStatus> answers = new TreeMap<>(reply.getValue().join());
+        // On a busy host, the first handshakes can outlast a status request.
+        while (answers.size() < Quorums.QUORUM && System.nanoTime() - deadlineNanos < 0) {
+          sleep(GroupStatuses.POLL_INTERVAL);
+          answers.putAll(session.readStatuses(reply.getKey(), request).join());
+        }
+        statuses.put(reply.getKey(), answers);
+      }
       return statuses;
     }
   }
