@@ -66,6 +66,7 @@ final class GroupExecutor {
   private CommandQueue queue;
   private @Nullable GroupSubscription subscription;
   private long subscribedRestartEpoch;
+  private long subscribedSequence;
 
   /** The subscription's next handler call, which waits while the queue is full. */
   private @Nullable Runnable deferredDelivery;
@@ -184,7 +185,11 @@ final class GroupExecutor {
       subscribe(new Position(group, finishedSequence, state.getRestartEpoch(), ""));
     }
     queue.removeThrough(state.getFinishedCursor());
-    if (subscription != null && options.acknowledgesBlocks()) {
+    // The start has the restart epoch even for a kept block, so it can rank above the first
+    // delivery.
+    if (subscription != null
+        && options.acknowledgesBlocks()
+        && subscription.getPosition().getSequence() > subscribedSequence) {
       Position delivered = subscription.getPosition();
       long sequence = Math.min(finishedSequence, delivered.getSequence());
       subscription.acknowledgePosition(new Position(group, sequence, delivered.getEpoch(), ""));
@@ -201,6 +206,7 @@ final class GroupExecutor {
     role.renewInstanceId();
     queue = startedQueue;
     subscribedRestartEpoch = start.getEpoch();
+    subscribedSequence = start.getSequence();
     var started =
         new GroupSubscription(
             environment,

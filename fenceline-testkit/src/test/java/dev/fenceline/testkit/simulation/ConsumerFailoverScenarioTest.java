@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.Branch;
 import dev.fenceline.client.delivery.ClaimedCommand;
 import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.delivery.ExecutorOptions;
@@ -9,6 +10,7 @@ import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommandReport;
@@ -18,14 +20,18 @@ import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
 import dev.fenceline.testkit.simulation.invariant.CommandOracle;
 import dev.fenceline.testkit.simulation.invariant.CommandOracle.ChainCommand;
+import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Two instances of a shared consumer, and equipment whose commands a test completes. */
 final class ConsumerFailoverScenarioTest {
@@ -149,6 +155,46 @@ final class ConsumerFailoverScenarioTest {
         () ->
             Stream.of(first, second)
                 .anyMatch(node -> node.getExecutor().listGroups().contains(1) && node.isActive(1)));
+  }
+
+  /** The first page of the stream then has only blocks from before the restart epoch. */
+  @Test
+  void resumesFarBelowARestorePoint(@TempDir Path directory) {
+    createInstances(ClusterPlan.createDefault(1));
+    var oracle = new RestoreOracle(cluster.getConfig(), cluster.getMonitor().getViolations());
+    cluster.getMonitor().setRestoreOracle(oracle);
+    var sampler = new RandomSampler(new SplittableRandom(1));
+    var membership = new MembershipOperator(cluster);
+    var workload = new RestoreWorkload(cluster, sampler, oracle, _ -> {});
+    var operator = new RecoveryOperator(cluster, oracle, workload, membership, _ -> {});
+    var backups = new SimulatedBackups(cluster, sampler, oracle, 0);
+    RestoreSimulation.declareLedgerShard(cluster, membership);
+    String crane = ClusterPlan.getZone(0) + "/crane";
+    for (int index = 0; index < 50; index++) {
+      String prefix = "x".repeat(1_000) + index;
+      Effect[] commands = new Effect[50];
+      Arrays.setAll(commands, suffix -> new Effect.ExternalCommand(crane, prefix + "-" + suffix));
+      scenario.awaitResult(
+          cluster
+              .getCoordinator(0)
+              .getClient()
+              .commit(Scenario.createId("large-" + index), List.of(Branch.of(commands))));
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+    backups.createBackup();
+    backups.restartGroup();
+    do {
+      backups.startAcceptance();
+    } while (!operator.acceptRestores(directory, Set.of(0)));
+
+    ExecutorOptions options = OPTIONS.withMaxClaimedCommands(256);
+    new ExecutorNode(cluster, Principal.ofConsumer(1), options, this::startCommand).start();
+
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the commands are finished",
+        () -> CommandOracle.isFinished(oracle.getChain(0)));
+    assertThat(started).isEmpty();
   }
 
   @Test
