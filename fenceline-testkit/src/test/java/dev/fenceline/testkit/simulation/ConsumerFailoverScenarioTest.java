@@ -161,11 +161,11 @@ final class ConsumerFailoverScenarioTest {
   @Test
   void resumesFarBelowARestorePoint(@TempDir Path directory) {
     createInstances(ClusterPlan.createDefault(1));
-    var oracle = new RestoreOracle(cluster.getConfig(), cluster.getMonitor().getViolations());
+    var oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
     cluster.getMonitor().setRestoreOracle(oracle);
     var sampler = new RandomSampler(new SplittableRandom(1));
     var membership = new MembershipOperator(cluster);
-    var workload = new RestoreWorkload(cluster, sampler, oracle, _ -> {});
+    var workload = new RestoreWorkload(cluster, sampler, oracle, /* movesZones= */ false, _ -> {});
     var operator = new RecoveryOperator(cluster, oracle, workload, membership, _ -> {});
     var backups = new SimulatedBackups(cluster, sampler, oracle, 0);
     RestoreSimulation.declareLedgerShard(cluster, membership);
