@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -54,6 +56,7 @@ final class Watch {
   /** By group. */
   private final List<Follower> followers = new ArrayList<>();
 
+  private final Set<Integer> suspendedGroups = new HashSet<>();
   private @Nullable Connection connection;
   private @Nullable PartialBlock partialBlock;
   private @Nullable Problem failure;
@@ -218,6 +221,8 @@ final class Watch {
       }
       partialBlock = null;
       follower.position = block.position();
+      MovedZoneStreams.recordSuspension(
+          suspendedGroups, block.position().getGroup(), block.source());
       if (open.output().getPendingByteCount() >= MAX_WRITE_BYTES / 2) {
         break;
       }
@@ -231,7 +236,9 @@ final class Watch {
   private boolean isBeforeSeal(FormattedBlock block) {
     return !block.zoneMoves().isEmpty()
         && MovedZoneStreams.isBeforeSeal(
-            block.zoneMoves(), followers.stream().map(follower -> follower.position).toList());
+            block.zoneMoves(),
+            followers.stream().map(follower -> follower.position).toList(),
+            suspendedGroups);
   }
 
   private Follower selectNextFollower() {
