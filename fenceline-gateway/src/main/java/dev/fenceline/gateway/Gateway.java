@@ -79,8 +79,7 @@ public final class Gateway implements AutoCloseable {
     node.execute(() -> ledger.followMembership(node.getEnvironment().membership()));
     Supplier<ClusterDirectory> currentDirectory = () -> directory.withConfig(client.getConfig());
     effectRoutes =
-        new EffectRoutes(
-            currentDirectory, coordinator, client.getOperations()::reportEvidence, registry);
+        new EffectRoutes(currentDirectory, coordinator, client.getOperations(), registry);
     var branchLog = new BranchLog(new CommitMetrics(registry));
     var decisionRoutes = new DecisionRoutes(client, ledger, node, branchLog);
     decisionRoutes.addRoutes(router);

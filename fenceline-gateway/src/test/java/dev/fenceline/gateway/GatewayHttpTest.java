@@ -154,7 +154,7 @@ class GatewayHttpTest {
       /v1/effects?prefix=T09/                           |                       | 400 | no terminal matches
       /v1/effects?prefix=T02/quay/                      |                       | 403 | no grant
       /v1/effects?terminal=T01&prefix=T02/              |                       | 400 | matches no resource
-      /v1/effects?prefix=T01/&cursor=3:1@5              |                       | 400 | is of other groups
+      /v1/effects?prefix=T01/&cursor=3:1@5              |                       | 503 | may therefore lack a zone move
       """)
   void reportsBadInputAsAProblem(
       String path, String body, int expectedStatus, String expectedDetail) throws Exception {

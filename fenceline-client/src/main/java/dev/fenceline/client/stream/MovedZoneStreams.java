@@ -1,6 +1,5 @@
 package dev.fenceline.client.stream;
 
-import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.ZoneMoveEvent;
@@ -13,7 +12,6 @@ import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** The rules by which a reader of several groups follows a zone from one stream to another. */
@@ -67,32 +65,15 @@ public final class MovedZoneStreams {
   /**
    * Returns whether a block with {@code events} must wait, because it activates a zone whose
    * earlier versions the reader has yet to take from the source.
-   *
-   * @param suspendedGroups those whose last block is of an unfinished restore. Their positions have
-   *     a later epoch than any seal, but lost commits may still follow.
    */
-  public static boolean isBeforeSeal(
-      List<ZoneMoveEvent> events, List<Position> positions, Set<Integer> suspendedGroups) {
+  public static boolean isBeforeSeal(List<ZoneMoveEvent> events, List<Position> positions) {
     return events.stream()
         .flatMap(event -> event.seal().stream())
         .anyMatch(
             seal ->
-                suspendedGroups.contains(seal.getGroup())
-                    || positions.stream()
-                        .anyMatch(
-                            position ->
-                                position.getGroup() == seal.getGroup() && seal.isAfter(position)));
-  }
-
-  /**
-   * Keeps {@code suspendedGroups} current with a block of {@code group} that the reader has taken.
-   */
-  public static void recordSuspension(
-      Set<Integer> suspendedGroups, int group, DeliveredBlock block) {
-    if (block instanceof VerifiedBlock verified && verified.block().receipt().getIsSuspended()) {
-      suspendedGroups.add(group);
-    } else {
-      suspendedGroups.remove(group);
-    }
+                positions.stream()
+                    .anyMatch(
+                        position ->
+                            position.getGroup() == seal.getGroup() && seal.isAfter(position)));
   }
 }

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -112,7 +111,7 @@ final class SnapshotWatch implements Watch {
             if (!isCancelled
                 && !subscriptions.containsKey(group)
                 && !MovedZoneStreams.isBeforeSeal(
-                    pausingEvents.getOrDefault(group, List.of()), cursor.positions(), Set.of())) {
+                    pausingEvents.getOrDefault(group, List.of()), cursor.positions())) {
               pausingEvents.remove(group);
               added.put(group, consumer.subscribe(position, this::deliverEffects));
               subscriptions.putAll(added);
@@ -163,10 +162,7 @@ final class SnapshotWatch implements Watch {
     subscribeToGroups();
   }
 
-  /**
-   * Ends the group's subscription at a block that must wait, and returns the blocks before it. A
-   * restore ends the whole watch, so no source is suspended.
-   */
+  /** Ends the group's subscription at a block that must wait, and returns the blocks before it. */
   private synchronized List<DeliveredBlock> takeReadyBlocks(
       int group, List<DeliveredBlock> blocks) {
     for (int index = 0; index < blocks.size(); index++) {
@@ -177,7 +173,7 @@ final class SnapshotWatch implements Watch {
         throw expiry;
       }
       List<ZoneMoveEvent> events = blocks.get(index).listZoneMoves();
-      if (MovedZoneStreams.isBeforeSeal(events, cursor.positions(), Set.of())) {
+      if (MovedZoneStreams.isBeforeSeal(events, cursor.positions())) {
         pausingEvents.put(group, events);
         Objects.requireNonNull(subscriptions.get(group)).cancel();
         return blocks.subList(0, index);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,14 +19,29 @@ import org.jspecify.annotations.Nullable;
  * SnapshotCursor}.
  *
  * @param positions one for each of {@code groups}, or none for the groups' heads
+ * @param suspendedGroups those whose position is inside a restore, which the text marks
  */
-record Cursor(List<Integer> groups, List<Position> positions, @Nullable SnapshotCursor snapshot) {
-  /** A group, a sequence, an epoch, a hash in hexadecimal, and 4 percent-encoded separators. */
-  static final int MAX_BYTES_PER_GROUP = 5 + 18 + 18 + 64 + 4 * 3;
+record Cursor(
+    List<Integer> groups,
+    List<Position> positions,
+    Set<Integer> suspendedGroups,
+    @Nullable SnapshotCursor snapshot) {
+  private static final String SUSPENSION_MARK = "~";
 
-  static String formatCursor(List<Position> positions, @Nullable SnapshotCursor snapshot) {
+  /**
+   * A group, a sequence, an epoch, a hash in hexadecimal, a mark, and 4 percent-encoded separators.
+   */
+  static final int MAX_BYTES_PER_GROUP = 5 + 18 + 18 + 64 + 1 + 4 * 3;
+
+  static String formatCursor(
+      List<Position> positions, Set<Integer> suspendedGroups, @Nullable SnapshotCursor snapshot) {
     return snapshot == null
-        ? positions.stream().map(Position::toString).collect(Collectors.joining(","))
+        ? positions.stream()
+            .map(
+                position ->
+                    position
+                        + (suspendedGroups.contains(position.getGroup()) ? SUSPENSION_MARK : ""))
+            .collect(Collectors.joining(","))
         : new SnapshotCursor(snapshot.timestamp(), positions).toString();
   }
 
@@ -44,10 +60,11 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
       Map<Integer, Position> laterStarts,
       IntPredicate isNeeded) {
     if (text.equals("now")) {
-      return new Cursor(groups, List.of(), null);
+      return new Cursor(groups, List.of(), Set.of(), null);
     }
     if (text.equals("start")) {
-      return new Cursor(groups, groups.stream().map(Position::createStart).toList(), null);
+      return new Cursor(
+          groups, groups.stream().map(Position::createStart).toList(), Set.of(), null);
     }
     SnapshotCursor snapshot;
     Stream<Position> named;
@@ -55,7 +72,7 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
       snapshot = isOfSnapshot(text) ? SnapshotCursor.parseText(text) : null;
       named =
           snapshot == null
-              ? Arrays.stream(text.split(",", -1)).map(Position::parseText).toList().stream()
+              ? parsePositions(text).stream()
               : snapshot.positions().stream()
                   .filter(
                       each -> groups.contains(each.getGroup()) || isNeeded.test(each.getGroup()));
@@ -82,6 +99,32 @@ record Cursor(List<Integer> groups, List<Position> positions, @Nullable Snapshot
                   snapshot == null ? "names the groups " + namedGroups : "is of other groups",
                   groups));
     }
-    return new Cursor(namedGroups, positions, snapshot);
+    Set<Integer> suspendedGroups =
+        Arrays.stream(text.split(",", -1))
+            .filter(field -> field.endsWith(SUSPENSION_MARK))
+            .map(field -> parsePositions(field).getFirst().getGroup())
+            .collect(Collectors.toSet());
+    return new Cursor(namedGroups, positions, suspendedGroups, snapshot);
+  }
+
+  /**
+   * Returns whether {@code text} could be valid after a change has extended {@code groups}. An
+   * event id keeps every earlier group, and a snapshot has only the current ones.
+   */
+  static boolean mayFollowChange(String text, List<Integer> groups) {
+    try {
+      List<Integer> named =
+          (isOfSnapshot(text) ? SnapshotCursor.parseText(text).positions() : parsePositions(text))
+              .stream().map(Position::getGroup).toList();
+      return !groups.containsAll(named) && (isOfSnapshot(text) || named.containsAll(groups));
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private static List<Position> parsePositions(String text) {
+    return Arrays.stream(text.split(",", -1))
+        .map(field -> Position.parseText(field.replaceFirst(SUSPENSION_MARK + "$", "")))
+        .toList();
   }
 }

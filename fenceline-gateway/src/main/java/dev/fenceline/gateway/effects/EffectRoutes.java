@@ -1,5 +1,6 @@
 package dev.fenceline.gateway.effects;
 
+import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.gateway.http.Problem;
@@ -11,7 +12,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.JsonFields;
-import dev.fenceline.protocol.wire.Evidence;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -30,6 +29,7 @@ import java.util.function.Supplier;
 public final class EffectRoutes {
   private final Supplier<ClusterDirectory> directory;
   private final Principal coordinator;
+  private final ClusterOperations operations;
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("effect-streams", true), EpollIoHandler.newFactory());
@@ -40,10 +40,11 @@ public final class EffectRoutes {
   public EffectRoutes(
       Supplier<ClusterDirectory> directory,
       Principal coordinator,
-      Consumer<Evidence> evidenceListener,
+      ClusterOperations operations,
       PrometheusRegistry registry) {
     this.directory = directory;
     this.coordinator = coordinator;
+    this.operations = operations;
     consumers =
         new ConsumerPool(
             eventLoops.next(),
@@ -51,7 +52,7 @@ public final class EffectRoutes {
                 NettyClients.openConcurrentConsumer(
                     directory.get(),
                     coordinator,
-                    fork -> evidenceListener.accept(fork.evidence()),
+                    fork -> operations.reportEvidence(fork.evidence()),
                     Thread::startVirtualThread));
     hub = new WatchHub(eventLoops.next(), consumers);
     addGauge(registry, "streams", "The open effect streams.", hub::getWatchCount);
@@ -95,9 +96,12 @@ public final class EffectRoutes {
     ClusterConfig config = directory.get().getConfig();
     String prefix = parsePrefix(config, query);
     var groups = new WatchedGroups(() -> directory.get().getConfig(), coordinator, prefix);
-    Cursor cursor = groups.parseCursor(cursorText);
-    return hub.openWatch(
-        cursor, new EffectFilter(prefix, cursor.snapshot()), groups::pollNewGroups);
+    return groups
+        .resolveCursor(cursorText, group -> MembershipBarrier.learnChanges(operations, group))
+        .thenCompose(
+            cursor ->
+                hub.openWatch(
+                    cursor, new EffectFilter(prefix, cursor.snapshot()), groups::pollNewGroups));
   }
 
   /** Returns the prefix of the names that match both {@code terminal} and {@code prefix}. */

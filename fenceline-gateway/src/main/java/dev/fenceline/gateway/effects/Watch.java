@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
-import dev.fenceline.client.stream.MovedZoneStreams;
+import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.gateway.http.EventStream;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Response;
@@ -15,10 +15,8 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -48,6 +46,7 @@ final class Watch {
 
   private final EventLoop eventLoop;
   private final EffectFilter filter;
+  private final ActivationGate gate;
   private final Supplier<List<Position>> newGroups;
   private final IntFunction<GroupFeeds> getFeeds;
   private final CompletableFuture<Response> response = new CompletableFuture<>();
@@ -56,7 +55,6 @@ final class Watch {
   /** By group. */
   private final List<Follower> followers = new ArrayList<>();
 
-  private final Set<Integer> suspendedGroups = new HashSet<>();
   private @Nullable Connection connection;
   private @Nullable PartialBlock partialBlock;
   private @Nullable Problem failure;
@@ -69,12 +67,14 @@ final class Watch {
   Watch(
       EventLoop eventLoop,
       EffectFilter filter,
+      ActivationGate gate,
       Supplier<List<Position>> newGroups,
       IntFunction<GroupFeeds> getFeeds) {
     this.newGroups = newGroups;
     this.getFeeds = getFeeds;
     this.eventLoop = eventLoop;
     this.filter = filter;
+    this.gate = gate;
   }
 
   /** Completes once the groups have accepted the positions, so a refusal has its own status. */
@@ -201,7 +201,7 @@ final class Watch {
       PartialBlock partial = partialBlock;
       Follower follower = partial == null ? selectNextFollower() : partial.follower();
       FormattedBlock block = follower.readNextBlock();
-      if (block == null || (partial == null && isBeforeSeal(block))) {
+      if (block == null || (partial == null && !admitBlock(block))) {
         if (partial != null || ++idleCount == followers.size()) {
           return true;
         }
@@ -221,8 +221,7 @@ final class Watch {
       }
       partialBlock = null;
       follower.position = block.position();
-      MovedZoneStreams.recordSuspension(
-          suspendedGroups, block.position().getGroup(), block.source());
+
       if (open.output().getPendingByteCount() >= MAX_WRITE_BYTES / 2) {
         break;
       }
@@ -232,13 +231,13 @@ final class Watch {
     return false;
   }
 
-  /** A moved zone's effects in its new group follow those in its source. */
-  private boolean isBeforeSeal(FormattedBlock block) {
-    return !block.zoneMoves().isEmpty()
-        && MovedZoneStreams.isBeforeSeal(
-            block.zoneMoves(),
-            followers.stream().map(follower -> follower.position).toList(),
-            suspendedGroups);
+  private boolean admitBlock(FormattedBlock block) {
+    return gate.admitBlock(
+        block.position().getGroup(),
+        block.zoneMoves(),
+        block.source() instanceof VerifiedBlock verified
+            && verified.block().receipt().getIsSuspended(),
+        () -> followers.stream().map(follower -> follower.position).toList());
   }
 
   private Follower selectNextFollower() {
@@ -287,7 +286,7 @@ final class Watch {
     for (Follower follower : followers) {
       positions.add(follower.position.getGroup() == latest.getGroup() ? latest : follower.position);
     }
-    return Cursor.formatCursor(positions, filter.snapshot());
+    return Cursor.formatCursor(positions, gate.getSuspendedGroups(), filter.snapshot());
   }
 
   private void flushEvents(EventStream output, boolean hasMore) {

@@ -123,7 +123,13 @@ final class WatchHub {
     if (watches.size() == MAX_WATCHES) {
       evictBlockedWatch();
     }
-    var watch = new Watch(eventLoop, filter, newGroups, this::getFeeds);
+    var watch =
+        new Watch(
+            eventLoop,
+            filter,
+            new ActivationGate(cursor.suspendedGroups()),
+            newGroups,
+            this::getFeeds);
     watches.add(watch);
     watch.getClosure().thenRun(() -> watches.remove(watch));
     if (cursor.positions().isEmpty()) {

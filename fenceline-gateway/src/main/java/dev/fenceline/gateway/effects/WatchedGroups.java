@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,28 @@ final class WatchedGroups {
     config = currentConfig.get();
   }
 
+  /**
+   * Like {@link #parseCursor}. Where an outdated configuration would reject a valid cursor, drop
+   * one of its groups, or miss a head, it first runs {@code learnChanges} in a selected group.
+   * Every group has applied a move's start before its target has an effect.
+   */
+  CompletableFuture<Cursor> resolveCursor(
+      String text, IntFunction<CompletableFuture<Void>> learnChanges) {
+    List<Integer> groups = listGroups();
+    if (text.equals("now")) {
+      groups.forEach(this::checkGrant);
+    } else if (!Cursor.mayFollowChange(text, groups)) {
+      return CompletableFuture.completedFuture(parseCursor(text));
+    }
+    return learnChanges
+        .apply(groups.getFirst())
+        .thenApply(
+            _ -> {
+              config = currentConfig.get();
+              return parseCursor(text);
+            });
+  }
+
   Cursor parseCursor(String text) {
     Cursor cursor = Cursor.parseCursor(text, listGroups(), collectLaterStarts(), this::isNeeded);
     if (cursor.snapshot() != null) {
@@ -48,6 +72,7 @@ final class WatchedGroups {
           new Cursor(
               extended.positions().stream().map(Position::getGroup).toList(),
               extended.positions(),
+              Set.of(),
               extended);
     }
     cursor.groups().forEach(this::checkGrant);

@@ -21,8 +21,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway that lacks a membership change. T01 has the groups 0 and 1, and T02 2 and 3. */
 final class WatchedGroupsTest {
@@ -88,6 +91,33 @@ final class WatchedGroupsTest {
     assertThat(selectGroups("T01/").parseCursor("0:1@9").positions()).hasSize(2).contains(target);
     assertThat(selectGroups("T01/").parseCursor("0:1@10").groups()).containsExactly(0);
     assertThat(selectGroups("T02/").parseCursor("start").groups()).containsExactly(2, 3);
+  }
+
+  /** Each cursor is from a gateway that knows of a move to group 2, or needs that group's head. */
+  @ParameterizedTest
+  @ValueSource(strings = {"now", "0:1,1:1,2:1", "0:1,1:1,2:1@5"})
+  void learnsAMissedMoveBeforeItResolvesACursor(String text) throws IOException {
+    createCluster("T01", "T02");
+    var barrier = new CompletableFuture<Void>();
+    CompletableFuture<Cursor> cursor = selectGroups("T01/").resolveCursor(text, _ -> barrier);
+    assertThat(cursor).isNotDone();
+    applyChange(
+        MembershipChange.newBuilder()
+            .setZoneMoveStart(ZoneMoveStart.newBuilder().setSelector("T01/*").setTarget(2)));
+    barrier.complete(null);
+
+    assertThat(cursor.join().groups()).containsExactly(0, 1, 2);
+    assertThat(selectGroups("T01/").resolveCursor("0:1,1:1", _ -> new CompletableFuture<>()))
+        .isCompleted();
+  }
+
+  @Test
+  void refusesASnapshotCursorOfOtherGroupsOnceItsConfigurationIsCurrent() throws IOException {
+    createCluster("T01", "T02");
+    assertThatThrownBy(
+            selectGroups("T01/").resolveCursor("3:1@5", _ -> CompletableFuture.allOf())::join)
+        .hasCauseInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("is of other groups");
   }
 
   private void applyChange(MembershipChange.Builder change) {
