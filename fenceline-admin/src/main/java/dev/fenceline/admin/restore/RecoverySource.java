@@ -1,6 +1,7 @@
 package dev.fenceline.admin.restore;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.DecisionKey;
 
 /**
@@ -26,6 +27,10 @@ public record RecoverySource(String name, boolean isOptional) {
 
   static RecoverySource ofPlanner(DecisionKey decision) {
     return new RecoverySource("the planner of " + RecoveryReport.describeDecision(decision), true);
+  }
+
+  static RecoverySource ofZoneMove(ZoneMove move) {
+    return new RecoverySource("the move of " + move.selector(), true);
   }
 
   static RecoverySource ofFile(String fileName) {

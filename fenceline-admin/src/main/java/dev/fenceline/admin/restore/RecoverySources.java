@@ -2,8 +2,10 @@ package dev.fenceline.admin.restore;
 
 import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Certificate;
@@ -15,6 +17,7 @@ import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreProgress;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,6 +78,7 @@ final class RecoverySources {
       }
     }
     checkGroups();
+    checkZoneMoves();
     files.visitCertificates(this::checkCertificate);
   }
 
@@ -158,6 +162,29 @@ final class RecoverySources {
               "it has pruned blocks that may hold commits which the backup of group=%d lacks. Restore a later backup, or add --ignore-unreachable"
                   .formatted(restoredGroup));
         }
+      }
+    }
+  }
+
+  /**
+   * Reports each completed move that has copied commits which its source may not get back. The
+   * pages do not name those decisions, so they would be undecided although their effects survive. A
+   * seal waits for every consumer, so a complete record has them all.
+   */
+  void checkZoneMoves() {
+    boolean hasProblem = !report.listProblems().isEmpty();
+    for (ZoneMove move : session.getLog().listZoneMoves()) {
+      CertifiedChain chain = chains.get(move.source());
+      ZoneSeal seal = session.getLog().findZoneSeal(move.id());
+      if (chain != null
+          && seal != null
+          && chain.head.answer().getProgress().getKeptTimestamp() < seal.getTimestamp()
+          && (hasProblem
+              || GroupAssignments.listShards(session.getConfig(), move.source()).isEmpty())) {
+        report.addUnreachable(
+            RecoverySource.ofZoneMove(move),
+            "the backup of group=%d precedes it, and no complete record has the commits between them. Restore a backup from after the move. With --ignore-unreachable those decisions are undecided although group=%d has their effects in the zone, so a retry applies them twice, and the zone's own decisions can lack their effects in group=%1$d"
+                .formatted(move.source(), move.target()));
       }
     }
   }

@@ -211,6 +211,7 @@ public final class RestoreAcceptance {
     }
     ZoneRecovery zones = new ZoneRecovery(session, sources.chains);
     zones.endOpenMove();
+    sources.checkZoneMoves();
     for (CertifiedChain chain : sources.chains.values()) {
       chain.reinstateBlocks(zones);
     }

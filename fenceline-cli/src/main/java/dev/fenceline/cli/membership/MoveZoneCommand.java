@@ -103,8 +103,8 @@ final class MoveZoneCommand extends ZoneTransferCommand {
                     ? ""
                     : ", with a pause of %d ms".formatted(report.pause().toMillis())));
     printNote(
-        "Back up group %d. `fenceline zone purge '%s' --backup PATH` then frees the space in group %d."
-            .formatted(move.target(), selector, move.source()));
+        "Back up groups %d and %d. `fenceline zone purge '%s' --backup PATH`, with the backup of group %2$d, then frees the space in group %1$d."
+            .formatted(move.source(), move.target(), selector));
   }
 
   private boolean isNamed(ZoneMove move) {
