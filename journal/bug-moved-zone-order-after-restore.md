@@ -5,6 +5,6 @@ Found by a model-run tester. After the source of a move was restored from an ear
 The stream holds the target's blocks until the source's position is at or after the seal. A restored history has a later epoch than any seal, so its first block
 counted as after it, although the lost commits were still to be repeated.
 
-`ActivationGate` now also waits while the source's last block is suspended. An event id marks such a position, so the wait survives a reconnection.
-The first version of that rule would have deadlocked after a move there and back, since the restore repeats the second activation, which waits for the other group.
-A source that is held at a later move therefore counts as past the seal. `ActivationGateTest` covers both cases.
+Waiting while the source's last block is suspended fixed that, and deadlocked after a move there and back: the restore repeats the second activation, which waits for the other group.
+Two more rules, and a mark in the event id, passed the tester's scripts (`e41efc84`). After three breaks they were removed in favour of one rule:
+a stream that reaches an activation whose seal a restore has lost ends with `SNAPSHOT_EXPIRED`. The test is `WatchedGroupsTest.endsAStreamThatCrossesAMoveAndARestoreOfItsSource`.

@@ -48,12 +48,15 @@ public final class ZoneResults {
           Optional.of(
               new ZoneMoveEvent(status.getMoveId(), ZoneMoveEvent.Kind.FROZEN, Optional.empty()));
       case ZONE_ACTIVE ->
-          Optional.of(
-              new ZoneMoveEvent(
-                  status.getMoveId(),
-                  ZoneMoveEvent.Kind.ACTIVATED,
-                  Optional.of(
-                      new Position(status.getSource(), seal.getSequence(), seal.getEpoch(), ""))));
+          status.getActivationSequence() != status.getSequence()
+              ? Optional.empty()
+              : Optional.of(
+                  new ZoneMoveEvent(
+                      status.getMoveId(),
+                      ZoneMoveEvent.Kind.ACTIVATED,
+                      Optional.of(
+                          new Position(
+                              status.getSource(), seal.getSequence(), seal.getEpoch(), ""))));
       default -> Optional.empty();
     };
   }

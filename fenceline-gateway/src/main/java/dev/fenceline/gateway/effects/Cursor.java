@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,29 +18,14 @@ import org.jspecify.annotations.Nullable;
  * SnapshotCursor}.
  *
  * @param positions one for each of {@code groups}, or none for the groups' heads
- * @param suspendedGroups those whose position is inside a restore, which the text marks
  */
-record Cursor(
-    List<Integer> groups,
-    List<Position> positions,
-    Set<Integer> suspendedGroups,
-    @Nullable SnapshotCursor snapshot) {
-  private static final String SUSPENSION_MARK = "~";
+record Cursor(List<Integer> groups, List<Position> positions, @Nullable SnapshotCursor snapshot) {
+  /** A group, a sequence, an epoch, a hash in hexadecimal, and 4 percent-encoded separators. */
+  static final int MAX_BYTES_PER_GROUP = 5 + 18 + 18 + 64 + 4 * 3;
 
-  /**
-   * A group, a sequence, an epoch, a hash in hexadecimal, a mark, and 4 percent-encoded separators.
-   */
-  static final int MAX_BYTES_PER_GROUP = 5 + 18 + 18 + 64 + 1 + 4 * 3;
-
-  static String formatCursor(
-      List<Position> positions, Set<Integer> suspendedGroups, @Nullable SnapshotCursor snapshot) {
+  static String formatCursor(List<Position> positions, @Nullable SnapshotCursor snapshot) {
     return snapshot == null
-        ? positions.stream()
-            .map(
-                position ->
-                    position
-                        + (suspendedGroups.contains(position.getGroup()) ? SUSPENSION_MARK : ""))
-            .collect(Collectors.joining(","))
+        ? positions.stream().map(Position::toString).collect(Collectors.joining(","))
         : new SnapshotCursor(snapshot.timestamp(), positions).toString();
   }
 
@@ -60,11 +44,10 @@ record Cursor(
       Map<Integer, Position> laterStarts,
       IntPredicate isNeeded) {
     if (text.equals("now")) {
-      return new Cursor(groups, List.of(), Set.of(), null);
+      return new Cursor(groups, List.of(), null);
     }
     if (text.equals("start")) {
-      return new Cursor(
-          groups, groups.stream().map(Position::createStart).toList(), Set.of(), null);
+      return new Cursor(groups, groups.stream().map(Position::createStart).toList(), null);
     }
     SnapshotCursor snapshot;
     Stream<Position> named;
@@ -72,7 +55,7 @@ record Cursor(
       snapshot = isOfSnapshot(text) ? SnapshotCursor.parseText(text) : null;
       named =
           snapshot == null
-              ? parsePositions(text).stream()
+              ? Arrays.stream(text.split(",", -1)).map(Position::parseText).toList().stream()
               : snapshot.positions().stream()
                   .filter(
                       each -> groups.contains(each.getGroup()) || isNeeded.test(each.getGroup()));
@@ -99,12 +82,7 @@ record Cursor(
                   snapshot == null ? "names the groups " + namedGroups : "is of other groups",
                   groups));
     }
-    Set<Integer> suspendedGroups =
-        Arrays.stream(text.split(",", -1))
-            .filter(field -> field.endsWith(SUSPENSION_MARK))
-            .map(field -> parsePositions(field).getFirst().getGroup())
-            .collect(Collectors.toSet());
-    return new Cursor(namedGroups, positions, suspendedGroups, snapshot);
+    return new Cursor(namedGroups, positions, snapshot);
   }
 
   /**
@@ -114,17 +92,14 @@ record Cursor(
   static boolean mayFollowChange(String text, List<Integer> groups) {
     try {
       List<Integer> named =
-          (isOfSnapshot(text) ? SnapshotCursor.parseText(text).positions() : parsePositions(text))
-              .stream().map(Position::getGroup).toList();
+          (isOfSnapshot(text)
+                  ? SnapshotCursor.parseText(text).positions().stream()
+                  : Arrays.stream(text.split(",", -1)).map(Position::parseText))
+              .map(Position::getGroup)
+              .toList();
       return !groups.containsAll(named) && (isOfSnapshot(text) || named.containsAll(groups));
     } catch (IllegalArgumentException _) {
       return false;
     }
-  }
-
-  private static List<Position> parsePositions(String text) {
-    return Arrays.stream(text.split(",", -1))
-        .map(field -> Position.parseText(field.replaceFirst(SUSPENSION_MARK + "$", "")))
-        .toList();
   }
 }

@@ -101,7 +101,10 @@ public final class EffectRoutes {
         .thenCompose(
             cursor ->
                 hub.openWatch(
-                    cursor, new EffectFilter(prefix, cursor.snapshot()), groups::pollNewGroups));
+                    cursor,
+                    new EffectFilter(prefix, cursor.snapshot()),
+                    groups::pollNewGroups,
+                    groups::checkActivation));
   }
 
   /** Returns the prefix of the names that match both {@code terminal} and {@code prefix}. */

@@ -4,7 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
-import dev.fenceline.client.stream.VerifiedBlock;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
+import dev.fenceline.client.stream.MovedZoneStreams;
 import dev.fenceline.gateway.http.EventStream;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Response;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,8 @@ final class Watch {
 
   private final EventLoop eventLoop;
   private final EffectFilter filter;
-  private final ActivationGate gate;
   private final Supplier<List<Position>> newGroups;
+  private final Consumer<ZoneMoveEvent> eventCheck;
   private final IntFunction<GroupFeeds> getFeeds;
   private final CompletableFuture<Response> response = new CompletableFuture<>();
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
@@ -67,14 +69,14 @@ final class Watch {
   Watch(
       EventLoop eventLoop,
       EffectFilter filter,
-      ActivationGate gate,
       Supplier<List<Position>> newGroups,
+      Consumer<ZoneMoveEvent> eventCheck,
       IntFunction<GroupFeeds> getFeeds) {
     this.newGroups = newGroups;
+    this.eventCheck = eventCheck;
     this.getFeeds = getFeeds;
     this.eventLoop = eventLoop;
     this.filter = filter;
-    this.gate = gate;
   }
 
   /** Completes once the groups have accepted the positions, so a refusal has its own status. */
@@ -201,7 +203,7 @@ final class Watch {
       PartialBlock partial = partialBlock;
       Follower follower = partial == null ? selectNextFollower() : partial.follower();
       FormattedBlock block = follower.readNextBlock();
-      if (block == null || (partial == null && !admitBlock(block))) {
+      if (block == null || (partial == null && isBeforeSeal(block))) {
         if (partial != null || ++idleCount == followers.size()) {
           return true;
         }
@@ -221,7 +223,6 @@ final class Watch {
       }
       partialBlock = null;
       follower.position = block.position();
-
       if (open.output().getPendingByteCount() >= MAX_WRITE_BYTES / 2) {
         break;
       }
@@ -231,13 +232,12 @@ final class Watch {
     return false;
   }
 
-  private boolean admitBlock(FormattedBlock block) {
-    return gate.admitBlock(
-        block.position().getGroup(),
-        block.zoneMoves(),
-        block.source() instanceof VerifiedBlock verified
-            && verified.block().receipt().getIsSuspended(),
-        () -> followers.stream().map(follower -> follower.position).toList());
+  /** A moved zone's effects in its new group follow those in its source. */
+  private boolean isBeforeSeal(FormattedBlock block) {
+    block.zoneMoves().forEach(eventCheck);
+    return !block.zoneMoves().isEmpty()
+        && MovedZoneStreams.isBeforeSeal(
+            block.zoneMoves(), followers.stream().map(follower -> follower.position).toList());
   }
 
   private Follower selectNextFollower() {
@@ -286,7 +286,7 @@ final class Watch {
     for (Follower follower : followers) {
       positions.add(follower.position.getGroup() == latest.getGroup() ? latest : follower.position);
     }
-    return Cursor.formatCursor(positions, gate.getSuspendedGroups(), filter.snapshot());
+    return Cursor.formatCursor(positions, filter.snapshot());
   }
 
   private void flushEvents(EventStream output, boolean hasMore) {

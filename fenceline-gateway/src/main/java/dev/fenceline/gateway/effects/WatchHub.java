@@ -1,6 +1,7 @@
 package dev.fenceline.gateway.effects;
 
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Response;
 import io.netty.channel.EventLoop;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +63,12 @@ final class WatchHub {
 
   /** Any thread may call it. Each tick adds the positions from {@code newGroups} to the watch. */
   CompletableFuture<Response> openWatch(
-      Cursor cursor, EffectFilter filter, Supplier<List<Position>> newGroups) {
+      Cursor cursor,
+      EffectFilter filter,
+      Supplier<List<Position>> newGroups,
+      Consumer<ZoneMoveEvent> eventCheck) {
     return CompletableFuture.completedFuture(cursor)
-        .thenComposeAsync(start -> addWatch(start, filter, newGroups), eventLoop);
+        .thenComposeAsync(start -> addWatch(start, filter, newGroups, eventCheck), eventLoop);
   }
 
   /**
@@ -116,20 +121,17 @@ final class WatchHub {
   }
 
   private CompletableFuture<Response> addWatch(
-      Cursor cursor, EffectFilter filter, Supplier<List<Position>> newGroups) {
+      Cursor cursor,
+      EffectFilter filter,
+      Supplier<List<Position>> newGroups,
+      Consumer<ZoneMoveEvent> eventCheck) {
     if (stopCause != null) {
       throw stopCause;
     }
     if (watches.size() == MAX_WATCHES) {
       evictBlockedWatch();
     }
-    var watch =
-        new Watch(
-            eventLoop,
-            filter,
-            new ActivationGate(cursor.suspendedGroups()),
-            newGroups,
-            this::getFeeds);
+    var watch = new Watch(eventLoop, filter, newGroups, eventCheck, this::getFeeds);
     watches.add(watch);
     watch.getClosure().thenRun(() -> watches.remove(watch));
     if (cursor.positions().isEmpty()) {

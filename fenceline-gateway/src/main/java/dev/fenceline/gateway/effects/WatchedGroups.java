@@ -2,6 +2,7 @@ package dev.fenceline.gateway.effects;
 
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.client.stream.MovedZoneStreams;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Names;
@@ -9,6 +10,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.restore.Restores;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +74,6 @@ final class WatchedGroups {
           new Cursor(
               extended.positions().stream().map(Position::getGroup).toList(),
               extended.positions(),
-              Set.of(),
               extended);
     }
     cursor.groups().forEach(this::checkGrant);
@@ -155,6 +156,23 @@ final class WatchedGroups {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /**
+   * Ends the stream at the activation of a selected zone whose seal a restore has lost. The source
+   * repeats its lost commits in later blocks, so no position orders them before the target's.
+   */
+  void checkActivation(ZoneMoveEvent event) {
+    Position seal = event.seal().orElse(null);
+    if (seal != null
+        && listMoves().stream().anyMatch(move -> move.id() == event.moveId())
+        && currentConfig.get().log().listRestores(seal.getGroup()).stream()
+            .anyMatch(restore -> Restores.isLost(restore, seal.getEpoch(), seal.getSequence()))) {
+      throw Problem.fromCode(
+          "SNAPSHOT_EXPIRED",
+          "group=%d was restored from before the zone move with id=%d, so the stream cannot order that zone's effects; open a new snapshot, and stream from its cursor"
+              .formatted(seal.getGroup(), event.moveId()));
+    }
   }
 
   private void checkGrant(int group) {

@@ -195,7 +195,8 @@ class WatchHubTest {
                     Map.of(),
                     _ -> false),
                 new EffectFilter("", null),
-                List::of));
+                List::of,
+                _ -> {}));
     server =
         new HttpServer(
             serverLoop,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +120,25 @@ final class WatchedGroupsTest {
             selectGroups("T01/").resolveCursor("3:1@5", _ -> CompletableFuture.allOf())::join)
         .hasCauseInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("is of other groups");
+  }
+
+  @Test
+  void endsAStreamThatCrossesAMoveAndARestoreOfItsSource() throws IOException {
+    createCluster("T01", "T02");
+    applyChange(
+        MembershipChange.newBuilder()
+            .setZoneMoveStart(ZoneMoveStart.newBuilder().setSelector("T01/*").setTarget(2)));
+    var activation =
+        new ZoneMoveEvent(
+            1, ZoneMoveEvent.Kind.ACTIVATED, Optional.of(Position.parseText("0:90:1:")));
+    applyChange(MembershipChanges.createRestoreChange(0, 1_000, 90));
+    selectGroups("T01/").checkActivation(activation);
+    applyChange(MembershipChanges.createRestoreChange(0, 2_000, 89));
+
+    selectGroups("T02/").checkActivation(activation);
+    assertThatThrownBy(() -> selectGroups("T01/").checkActivation(activation))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining("open a new snapshot");
   }
 
   private void applyChange(MembershipChange.Builder change) {
