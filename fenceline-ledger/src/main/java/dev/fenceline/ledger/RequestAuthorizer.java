@@ -55,7 +55,7 @@ final class RequestAuthorizer {
     Names.checkResource(resource);
     // A former owner answers for the commands that it has run, and a target takes outages early.
     if (request.hasResource()
-        ? config.getGroup(resource) != request.getGroup()
+        ? !config.listOwnersAt(resource, Long.MAX_VALUE).contains(request.getGroup())
         : !config.getShardMap().mayCertify(resource, request.getGroup())) {
       throw new IllegalArgumentException(
           "resource %s is not in group=%d".formatted(Names.quote(resource), request.getGroup()));

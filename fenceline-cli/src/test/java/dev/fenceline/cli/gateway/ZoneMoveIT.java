@@ -20,10 +20,13 @@ import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.ResourceQuery;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -108,7 +111,7 @@ class ZoneMoveIT {
               .orElseThrow()
               .substring("id: ".length());
       commitBranch("before");
-      moveZone(1);
+      moveZoneWithDelayedEnd();
 
       checkFirstOutcome(early);
       Outcome.Committed late = (Outcome.Committed) launched.commit(launched.getBranchIds()).join();
@@ -147,6 +150,35 @@ class ZoneMoveIT {
     assertThat(report.get("refused").asInt() + report.get("unknown").asInt()).isZero();
     runCommand("check --history " + root.resolve("history")).getOutput();
     runCommand("audit").getOutput();
+  }
+
+  /** The lock keeps the command from signing the end, so the log still names the source. */
+  private void moveZoneWithDelayedEnd() throws IOException {
+    CompletableFuture<Void> move =
+        CompletableFuture.runAsync(() -> moveZone(1), Thread::startVirtualThread);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> client.getConfig().getShardMap().findOpenMove() != null);
+    try (var _ = ClusterDirectory.open(root).acquireMembershipLock(Duration.ofSeconds(30))) {
+      var line = new Effect.PostLedgerLine(ZONE + "/probe", 1, 0, "");
+      long version = 0;
+      Outcome.Committed probe;
+      do {
+        probe =
+            (Outcome.Committed)
+                client
+                    .commit(
+                        client.createDecisionId(ZONE, "probe-" + ++version),
+                        List.of(Branch.of(line)))
+                    .join();
+      } while (probe.groups().contains(0));
+      long expectedVersion = version;
+      ResourceQuery query = ResourceQuery.newBuilder().setResource(line.resource()).build();
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> ledger.readResource(query).join().getVersion() == expectedVersion);
+    }
+    move.join();
   }
 
   private void moveZone(int target) {

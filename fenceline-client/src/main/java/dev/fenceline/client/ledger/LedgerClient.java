@@ -204,14 +204,35 @@ public final class LedgerClient implements AutoCloseable {
   public CompletableFuture<ResourceAnswer> readResource(ResourceQuery query) {
     Names.checkResource(query.getResource());
     int group = getConfig().getGroup(query.getResource());
-    return sendRequest(group, LedgerRequest.newBuilder().setResource(query))
-        .thenApply(LedgerReply::getResource)
+    return readResource(group, query)
+        .thenCompose(answer -> preferActivatedTarget(query, answer))
         .exceptionallyCompose(
             // A shard sends the end of a zone move before its refusal.
             failure ->
                 getConfig().getGroup(query.getResource()) == group
                     ? CompletableFuture.failedFuture(failure)
                     : readResource(query));
+  }
+
+  private CompletableFuture<ResourceAnswer> readResource(int group, ResourceQuery query) {
+    return sendRequest(group, LedgerRequest.newBuilder().setResource(query))
+        .thenApply(LedgerReply::getResource);
+  }
+
+  /** The target of an open move may already serve the zone. */
+  private CompletableFuture<ResourceAnswer> preferActivatedTarget(
+      ResourceQuery query, ResourceAnswer answer) {
+    List<Integer> owners = getConfig().listOwnersAt(query.getResource(), Long.MAX_VALUE);
+    ZoneMove move = getConfig().getShardMap().findOpenMove();
+    if (move == null || owners.size() == 1 || !isConsumed(move.target())) {
+      return CompletableFuture.completedFuture(answer);
+    }
+    return readStatus(move.target())
+        .thenCompose(
+            status ->
+                status.getZoneImport().getActivatedMoveId() == move.id()
+                    ? readResource(move.target(), query)
+                    : CompletableFuture.completedFuture(answer));
   }
 
   /**

@@ -143,6 +143,27 @@ final class MovedZoneClientScenarioTest {
   }
 
   @Test
+  void repeatsTheOrderOfReversingEffectsAfterMove() {
+    String other =
+        Stream.of("T01/bank-0", "T01/bank-1")
+            .filter(zone -> cluster.getConfig().getGroup(zone) == 0)
+            .findFirst()
+            .orElseThrow();
+    Branch transfer =
+        Branch.of(
+            new Effect.PostLedgerLine(other + "/account", 1, 0, ""),
+            new Effect.PostLedgerLine(ACCOUNT, 1, 0, ""));
+    scenario.awaitCommit(startCommit(0, "call", transfer));
+    freezeZone(2_000);
+    sealZone();
+
+    Compensation first = scenario.awaitResult(getClient(0).compensate(Scenario.createId("call")));
+    Compensation repeated =
+        scenario.awaitResult(getClient(1).compensate(Scenario.createId("call")));
+    assertThat(repeated.reversingEffects()).hasSize(2).isEqualTo(first.reversingEffects());
+  }
+
+  @Test
   void resumesSnapshotsOfBothVersionsOnAnotherClient() {
     commitLine("early");
     scenario.awaitCommit(startCommit(0, "call", Scenario.createLease("vessel", 0, 1)));

@@ -23,8 +23,11 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -342,6 +345,9 @@ public final class Compensator {
       List<Effect> effects,
       @Nullable Infeasibility failure) {
     Set<Effect> included = new HashSet<>(effects);
+    // After a zone move, the recorded parts have another order than the reversal.
+    Map<Effect, Integer> indexes = new HashMap<>();
+    listEffects(reversals).forEach(effect -> indexes.putIfAbsent(effect, indexes.size()));
     return new Compensation(
         status,
         Optional.ofNullable(outcome),
@@ -350,6 +356,8 @@ public final class Compensator {
                 effect ->
                     !(effect instanceof Effect.VoidWindow
                         || effect instanceof Effect.ExpectVersion))
+            .sorted(
+                Comparator.comparingInt(effect -> indexes.getOrDefault(effect, Integer.MAX_VALUE)))
             .toList(),
         listEffects(reversals).stream()
             .filter(effect -> Reversal.isLeaseEffect(effect) && !included.contains(effect))
