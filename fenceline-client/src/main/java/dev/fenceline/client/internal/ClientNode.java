@@ -78,7 +78,7 @@ public final class ClientNode implements ClientEndpoint {
     Consumer<Fork> reportEvidence =
         fork -> Listeners.notifyListener(() -> options.evidenceListener().accept(fork.evidence()));
     this.sessions = new GroupSessions(environment, ticker, outages, onFork.andThen(reportEvidence));
-    this.router = new ZoneRouter(environment, dispatcher, sessions, options.timeout());
+    this.router = new ZoneRouter(environment, ticker, dispatcher, sessions, options.timeout());
     this.encoder =
         new BranchEncoder(
             environment.membership(), router::getShardMap, environment.keyring().getPrincipal());

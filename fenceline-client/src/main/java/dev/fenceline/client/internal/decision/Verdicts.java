@@ -9,6 +9,7 @@ import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
+import dev.fenceline.client.internal.group.RefusalTally;
 import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.VoteCertificates;
@@ -77,7 +78,7 @@ final class Verdicts {
     protected void onResult(Result result, Certificate certificate) {
       Verdict verdict = result.getVerdict();
       if (ZoneRouter.isMoveRelease(verdict.getRelease())) {
-        fail(ZoneRouter.createMoveFailure(getAwaitedGroup()));
+        fail(RefusalTally.createMoveFailure(getAwaitedGroup()));
         return;
       }
       if (verdict.getRelease().getReason() == ReleaseReason.OUT_OF_RETENTION) {

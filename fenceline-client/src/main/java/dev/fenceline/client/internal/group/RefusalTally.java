@@ -4,6 +4,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ public final class RefusalTally {
 
   public static FencelineException createFailure(int group, Refusal refusal) {
     if (refusal.getCode() == ErrorCode.ZONE_MOVING || refusal.getCode() == ErrorCode.ZONE_MOVED) {
-      return ZoneRouter.createMoveFailure(group);
+      return createMoveFailure(group);
     }
     FencelineException.Code code =
         switch (refusal.getCode()) {
@@ -60,5 +61,12 @@ public final class RefusalTally {
         code,
         "group=" + group + " refused the request: " + reason.formatEscaped(),
         refusal.getReasonsCount() == 0 ? "" : reason.getCode().name());
+  }
+
+  public static FencelineException createMoveFailure(int group) {
+    return new FencelineException(
+        FencelineException.Code.UNAVAILABLE,
+        "group=" + group + " does not serve the zone now, because of a zone move",
+        ReasonCode.ZONE_IN_TRANSFER.name());
   }
 }

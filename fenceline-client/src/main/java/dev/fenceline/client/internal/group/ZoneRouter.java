@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.PendingCall;
+import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Membership;
@@ -57,6 +58,7 @@ public final class ZoneRouter {
 
   private final Membership membership;
   private final Scheduler scheduler;
+  private final Ticker ticker;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
   private final long timeoutNanos;
@@ -71,13 +73,20 @@ public final class ZoneRouter {
   private boolean isProbing;
 
   private @Nullable Submission pendingStep;
-  private Scheduler.@Nullable Timer timer;
+  private @Nullable Runnable delayedStep;
+  private long stepDueNanos;
 
   public ZoneRouter(
-      Environment environment, Dispatcher dispatcher, GroupSessions sessions, Duration timeout) {
+      Environment environment,
+      Ticker ticker,
+      Dispatcher dispatcher,
+      GroupSessions sessions,
+      Duration timeout) {
     this.membership = environment.membership();
     this.scheduler = environment.scheduler();
+    this.ticker = ticker;
     this.dispatcher = dispatcher;
+    ticker.addListener(this::onTick);
     this.sessions = sessions;
     this.timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
     ClusterConfig config = membership.getConfig();
@@ -114,13 +123,6 @@ public final class ZoneRouter {
   public static boolean isMoveRelease(Release release) {
     return release.getReason() == ReleaseReason.MOVING_ZONE
         || release.getReason() == ReleaseReason.MOVED_ZONE;
-  }
-
-  public static FencelineException createMoveFailure(int group) {
-    return new FencelineException(
-        FencelineException.Code.UNAVAILABLE,
-        "group=" + group + " does not serve the zone now, because of a zone move",
-        ReasonCode.ZONE_IN_TRANSFER.name());
   }
 
   /**
@@ -224,7 +226,18 @@ public final class ZoneRouter {
   }
 
   private void scheduleStep(long delayNanos, Runnable step) {
-    timer = scheduler.schedule(delayNanos, step);
+    delayedStep = step;
+    stepDueNanos = scheduler.getMonotonicNanos() + delayNanos;
+    ticker.requestTick();
+  }
+
+  private boolean onTick(long nowNanos) {
+    Runnable step = delayedStep;
+    if (step != null && nowNanos - stepDueNanos >= 0) {
+      delayedStep = null;
+      step.run();
+    }
+    return delayedStep != null;
   }
 
   private void notifyIfChanged() {
@@ -240,9 +253,7 @@ public final class ZoneRouter {
     if (pendingStep != null) {
       pendingStep.cancel();
     }
-    if (timer != null) {
-      timer.cancel();
-    }
+    delayedStep = null;
     isProbing = false;
     List<Runnable> resumed = waiters;
     waiters = new ArrayList<>();
