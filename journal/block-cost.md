@@ -78,7 +78,16 @@ Untried: one round for each block, with the certificate in the next proposal, wh
 started about 30 s late, and its leaders lost 19% to their hypervisors in the other, against 10%.
 
 But in all three pairs the leaders' hosts were 5 to 8 points busier than under 0.2.0, whose rule lengthens the interval on a slow host. The fixed interval does so only once a block's processing exceeds it.
-So it probably costs tail latency on a leader that is short of CPU time. The next experiment is to repeat these pairs with 16 and 20 ms. Two liars were not timed.
+So it probably costs tail latency on a leader that is short of CPU time.
+
+**That regression did not repeat.** On a sixth cluster, [three alternating, checked pairs](../docs/performance.md#other-workloads) of each had a p99 of 0.38 to 0.74 times that of 0.2.0, although the leaders' hosts were again busier.
+One run of the hot berth at 20 ms had 25 / 64 against 24 / 75 at 12 ms, with leaders 61% busy against 76%.
+
+With two liars the gain at p99 is gone. A quorum then needs all 4 honest followers, so it no longer hides the slowest. And a liar runs in its own process, so a host with one loses
+[the shared process](shared-process.md): its compilers took 18% of the core, as in 0.2.0, against 6%. The two causes were not separated.
+
+A leader sends each follower about 10 kB for each block, half of it relayed launches by estimate. A script that sent messages to 5 hosts every 6 ms took about 0.4 ms longer for 10 kB than for 500 bytes, on two of three hosts; the third was too noisy.
+So moving the launches off the leader could save 0.4 ms, and was not built. That bare round trip had a p99 of 5 to 14 ms on otherwise idle hosts, and a commit has three.
 
 ## Distant sites
 
