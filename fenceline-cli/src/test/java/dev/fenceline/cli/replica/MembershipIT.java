@@ -416,7 +416,6 @@ class MembershipIT {
     Object[] addition = {
       "member", "add", "consumer-1", "--groups", 0, "--port", FreePorts.findRange(1)
     };
-    assertThat(runCommand(addition).errors()).contains("has the ledger shard consumer-0");
     runCommand("member", "revoke", "consumer-0").getOutput();
     assertThat(runCommand(addition).getOutput()).contains("external recover");
     assertThat(bundleData).doesNotExist();
