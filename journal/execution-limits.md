@@ -1,7 +1,7 @@
 # What is left of a decision's cost
 
 This entry continues [the cost of a decision](decision-cost.md). Four groups on 14 cores should carry 9,000/s on 1.4 ms a commit. **That is still missed.**
-Only [compactions](compaction-cost.md) had a cost that one change could halve. Every other candidate is worth at most 3% of the replicas' CPU time.
+Only [compactions](compaction-cost.md) had a cost that one change could halve. Every other candidate is worth at most 5% of the replicas' CPU time.
 
 ## Method
 
@@ -36,7 +36,7 @@ I had expected 12% from the prefetch. Counting votes did fall by half, but the p
 So only fewer lines would help, not a better order.
 
 Two changes have only a profile as evidence. A history read looked up the backfill boundary in RocksDB each time, which was 0.3% of the CPU time.
-The timer of `IdleMarkSync` woke two threads, 1.2 to 1.4% without its syncs, and now wakes one, 0.8%.
+The timer of `IdleMarkSync` woke two threads, and now wakes one: 1.4% and 0.8% without its syncs, in one profile each.
 
 ## What was computed and not built
 
