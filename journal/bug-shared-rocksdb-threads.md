@@ -9,4 +9,4 @@ On healthy volumes, a long compaction likewise delayed those of the neighbors.
 
 **Fix.** Opening a database enlarges both pools to two threads for each other open store, and one more. A store has at most two databases, each of which still runs one flush and one compaction at a time.
 
-**Test.** `SharedThreadPoolsTest` blocks one store's flush or compaction, and has another flush and compact.
+**Test.** `SharedThreadPoolsTest` blocks one store's flush or compaction, and has another flush and compact. The tester's script passes too, in one run.
