@@ -76,6 +76,12 @@ final class CommandQueue {
     while (!entries.isEmpty() && entries.getFirst().cursor <= finishedCursor) {
       entries.removeFirst();
     }
+    if (isFull()) {
+      // A long command holds the finished cursor back, and must not pause the stream.
+      Entry first = entries.removeFirst();
+      entries.removeIf(entry -> entry.phase == Phase.DONE);
+      entries.addFirst(first);
+    }
   }
 
   boolean isFull() {
@@ -102,6 +108,10 @@ final class CommandQueue {
       }
     }
     return CommandCursors.createBlockEnd(deliveredSequence);
+  }
+
+  boolean exceedsClaimLimit(int maxClaimedCount) {
+    return findCursorAfter(maxClaimedCount) < CommandCursors.createBlockEnd(deliveredSequence);
   }
 
   boolean hasUnclaimedThrough(long cursor) {

@@ -25,6 +25,7 @@ import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.FailoverUpdate;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Objects;
@@ -74,6 +75,7 @@ final class GroupExecutor {
   private @Nullable CompletableFuture<FailoverResult> pendingUpdate;
   private long sendTimeMs;
   private long retryTimeMs;
+  private long commandStartTimeMs;
 
   /** Whether the last own result follows the end of the last subscription. */
   private boolean isStateCurrent;
@@ -320,6 +322,7 @@ final class GroupExecutor {
 
   private void startCommand(CommandQueue.Entry entry, FailoverState state) {
     entry.phase = CommandQueue.Phase.RUNNING;
+    commandStartTimeMs = role.getTimeMs();
     String resource = entry.command.resource();
     var command =
         new ClaimedCommand(
@@ -448,6 +451,14 @@ final class GroupExecutor {
     }
     if (pendingUpdate != null && role.getTimeMs() - sendTimeMs >= STALL_TIMEOUT_MS) {
       return Optional.of("group=" + group + " has not ordered this instance's last update");
+    }
+    if (role.isActive()
+        && !busyResources.isEmpty()
+        && role.getTimeMs() - commandStartTimeMs >= STALL_TIMEOUT_MS
+        && queue.exceedsClaimLimit(options.maxClaimedCommands())) {
+      return Optional.of(
+          "maxClaimedCommands=%d commands run or wait on resources such as %s, so no later one starts"
+              .formatted(options.maxClaimedCommands(), Collections.min(busyResources)));
     }
     return Optional.ofNullable(subscription).flatMap(current -> current.getStatus().stallCause());
   }

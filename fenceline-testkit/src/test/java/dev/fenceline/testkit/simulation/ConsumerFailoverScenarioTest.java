@@ -198,6 +198,48 @@ final class ConsumerFailoverScenarioTest {
   }
 
   @Test
+  void runsMoreCommandsThanItsQueueHoldsBesideALongOne() {
+    createInstances(ClusterPlan.createDefault(1));
+    ExecutorOptions options = OPTIONS.withMaxClaimedCommands(256);
+    new ExecutorNode(cluster, Principal.ofConsumer(1), options, this::startCommand).start();
+    holdsCommands = true;
+    scenario.commitCommands(0, 1, Duration.ZERO);
+    cluster.runUntil(Scenario.TIMEOUT, "the long command starts", () -> started.size() == 1);
+    holdsCommands = false;
+
+    for (int index = 0; index < 18; index++) {
+      String name = "short-" + index;
+      Effect[] commands = new Effect[250];
+      Arrays.setAll(
+          commands,
+          crane ->
+              new Effect.ExternalCommand(
+                  ClusterPlan.getZone(0) + "/crane-" + crane, name + "-" + crane));
+      scenario.awaitCommit(scenario.startCommit(0, name, Branch.of(commands)));
+      cluster.runFor(Duration.ofMillis(300));
+    }
+
+    cluster.runUntil(Scenario.TIMEOUT, "every command starts", () -> started.size() == 4_501);
+    heldCommands.getFirst().complete(CommandResult.ofExecuted("done"));
+    assertThat(readFinalStates()).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void reportsAStallWhileEveryClaimWaitsForALongCommand() {
+    startInstances(ClusterPlan.createDefault(1));
+    holdsCommands = true;
+    scenario.commitCommands(0, 3, Duration.ofMillis(50));
+
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the stall is reported",
+        () -> first.getExecutor().getStatus(0).stallCause().isPresent());
+
+    assertThat(first.getExecutor().getStatus(0).stallCause().orElseThrow())
+        .contains("maxClaimedCommands=2", ClusterPlan.getZone(0) + "/crane");
+  }
+
+  @Test
   void addsNoBlockToAnIdleGroup() {
     startInstances(ClusterPlan.createDefault(1));
     scenario.commitCommands(0, 1, Duration.ofSeconds(10));
