@@ -1,5 +1,6 @@
 package dev.fenceline.server.replica;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Limits;
@@ -33,6 +34,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -91,6 +93,7 @@ final class Resolver {
   private final ForkDetector forkDetector;
   private final Map<Integer, Selection> selections = new TreeMap<>();
   private final Map<Principal, Remote> remotes = new HashMap<>();
+  private final Map<Integer, ResolveWindow> windowsByGroup = new HashMap<>();
   private final TimeReporter timeReporter;
   private final PruningTrigger pruningTrigger;
   private final WatermarkBackoff watermarkBackoff = new WatermarkBackoff();
@@ -189,16 +192,20 @@ final class Resolver {
     // order.
     if (remote == null
         || remote.awaitedReplyCount == 0
-        || reply.hasRefusal()
         || reply.getResultsCount() > Limits.MAX_REQUESTS_PER_BATCH) {
+      return;
+    }
+    ResolveWindow window = getWindow(connection.getPeer().group());
+    if (reply.hasRefusal()) {
+      window.recordRefusal(reply.getBatchDigest());
       return;
     }
     remote.awaitedReplyCount--;
     try {
       List<Request> requests = convertResults(connection, reply, remote);
-      if (!requests.isEmpty()) {
-        submitService.submitOwnRequests(limitBatch(requests));
-      }
+      window.recordReply(
+          reply.getBatchDigest(),
+          requests.isEmpty() ? null : submitService.submitOwnRequests(limitBatch(requests)));
     } catch (InvalidCertificateException _) {
       remote.awaitedReplyCount = 0;
       Selection selection = selections.get(connection.getPeer().group());
@@ -279,19 +286,34 @@ final class Resolver {
       return;
     }
     // Beside a watermark request, premature Resolve requests would be ordered too.
-    for (List<Request> batch :
+    Map<Boolean, List<Request>> requestsByKind =
         requests.stream()
             .collect(
                 Collectors.partitioningBy(
-                    Request::hasResolve, Collectors.toCollection(ArrayList::new)))
-            .values()) {
-      if (!batch.isEmpty()) {
-        sendBatch(connection, sampleBatch(batch), subscriptionMs);
-      }
+                    Request::hasResolve, Collectors.toCollection(ArrayList::new)));
+    List<Request> watermarks = Objects.requireNonNull(requestsByKind.get(false));
+    List<Request> resolves = Objects.requireNonNull(requestsByKind.get(true));
+    if (!watermarks.isEmpty()) {
+      sendBatch(connection, watermarks, subscriptionMs);
+    }
+    if (!resolves.isEmpty()) {
+      ResolveWindow window = getWindow(group);
+      // A new leader knows that results are lost.
+      int maxCount =
+          subscriptionMs != 0
+              ? Integer.MAX_VALUE
+              : window.takeRequestLimit(round, getLeaderDistance());
+      window.recordBatch(sendBatch(connection, sampleBatch(resolves, maxCount), subscriptionMs));
     }
   }
 
-  private void sendBatch(Connection connection, List<Request> requests, int subscriptionMs) {
+  private ResolveWindow getWindow(int group) {
+    return windowsByGroup.computeIfAbsent(
+        group, _ -> new ResolveWindow(submitService::isBatchPending));
+  }
+
+  /** Returns the batch's digest. */
+  private ByteString sendBatch(Connection connection, List<Request> requests, int subscriptionMs) {
     Principal replica = connection.getPeer();
     Batches.Signed signed =
         Batches.signBatch(
@@ -302,6 +324,7 @@ final class Resolver {
     Submit.Builder submit =
         Submit.newBuilder().setBatch(signed.batch()).setVerdictSubscriptionMs(subscriptionMs);
     connection.send(Frame.newBuilder().setSubmit(submit).build());
+    return signed.digest();
   }
 
   /**
@@ -372,14 +395,14 @@ final class Resolver {
   }
 
   /**
-   * Returns all requests, or a random sample that fits in one batch. The oldest may stay unanswered
+   * Returns all requests, or a random sample of up to {@code maxCount} that fits in one batch. The oldest may stay unanswered
    * indefinitely, and a cursor could fall in step with the rotation, and always reach a liar.
    */
-  private List<Request> sampleBatch(List<Request> requests) {
-    if (limitBatch(requests).size() < requests.size()) {
+  private List<Request> sampleBatch(List<Request> requests, int maxCount) {
+    if (Math.min(limitBatch(requests).size(), maxCount) < requests.size()) {
       Collections.shuffle(requests, environment.random());
     }
-    return limitBatch(requests);
+    return limitBatch(requests.subList(0, Math.min(maxCount, requests.size())));
   }
 
   /** Returns the leading requests that fit in one batch. */

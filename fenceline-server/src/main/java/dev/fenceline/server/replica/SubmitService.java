@@ -132,8 +132,8 @@ final class SubmitService {
     }
   }
 
-  /** Orders this replica's own requests. It drops them if its queue is full. */
-  void submitOwnRequests(List<Request> requests) {
+  /** Orders this replica's own requests. It drops them if its queue is full. Returns their batch's digest. */
+  ByteString submitOwnRequests(List<Request> requests) {
     Batches.Signed signed = Batches.signBatch(environment.keyring(), self.group(), requests);
     try {
       if (pool.findBatch(signed.digest()) == null) {
@@ -142,6 +142,11 @@ final class SubmitService {
     } catch (RefusalException | IllegalArgumentException _) {
       refusalCount++;
     }
+    return signed.digest();
+  }
+
+  boolean isBatchPending(ByteString digest) {
+    return pool.findBatch(digest) != null;
   }
 
   /**

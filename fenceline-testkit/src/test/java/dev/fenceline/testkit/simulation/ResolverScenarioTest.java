@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,18 @@ final class ResolverScenarioTest {
 
     cluster.listReplicas(2).forEach(node -> node.getProcess().resume());
     waitUntilReservationCountIs(0);
+  }
+
+  /** In an overloaded cluster, these requests and their answers once displaced all commits. */
+  @Test
+  void sendsFewResolvesToAGroupThatDoesNotAnswer() {
+    int attemptCount = createAttemptsInDoubt();
+    AtomicInteger resolveCount = new AtomicInteger();
+    countResolves(resolveCount, 2);
+
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(resolveCount.get() / 20).isBetween(1, 2 * attemptCount);
   }
 
   @Test
@@ -271,6 +284,18 @@ final class ResolverScenarioTest {
     long sequence = cluster.getLeader(0).getStatus().getCommittedSequence();
     cluster.runFor(Duration.ofSeconds(10));
     return cluster.getLeader(0).getStatus().getCommittedSequence() - sequence;
+  }
+
+  /** Adds to {@code count} the Resolve requests that replicas send to {@code group}. */
+  private void countResolves(AtomicInteger count, int group) {
+    scenario.dropFrames(
+        (sender, recipient, frame) -> {
+          if (sender.role() == Principal.Role.REPLICA && recipient.isReplicaOf(group)) {
+            count.addAndGet(
+                (int) Scenario.listRequests(frame).stream().filter(Request::hasResolve).count());
+          }
+          return false;
+        });
   }
 
   private void sendRead(long requestId) {
