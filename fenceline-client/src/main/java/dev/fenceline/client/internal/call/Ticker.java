@@ -24,6 +24,10 @@ public final class Ticker {
     this.scheduler = scheduler;
   }
 
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
   public long getNowNanos() {
     return scheduler.getMonotonicNanos();
   }
