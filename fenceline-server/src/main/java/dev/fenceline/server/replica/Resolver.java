@@ -395,8 +395,9 @@ final class Resolver {
   }
 
   /**
-   * Returns all requests, or a random sample of up to {@code maxCount} that fits in one batch. The oldest may stay unanswered
-   * indefinitely, and a cursor could fall in step with the rotation, and always reach a liar.
+   * Returns all requests, or a random sample of up to {@code maxCount} that fits in one batch. The
+   * oldest may stay unanswered indefinitely, and a cursor could fall in step with the rotation, and
+   * always reach a liar.
    */
   private List<Request> sampleBatch(List<Request> requests, int maxCount) {
     if (Math.min(limitBatch(requests).size(), maxCount) < requests.size()) {

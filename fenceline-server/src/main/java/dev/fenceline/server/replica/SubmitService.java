@@ -132,7 +132,10 @@ final class SubmitService {
     }
   }
 
-  /** Orders this replica's own requests. It drops them if its queue is full. Returns their batch's digest. */
+  /**
+   * Orders this replica's own requests. It drops them if its queue is full. Returns their batch's
+   * digest.
+   */
   ByteString submitOwnRequests(List<Request> requests) {
     Batches.Signed signed = Batches.signBatch(environment.keyring(), self.group(), requests);
     try {

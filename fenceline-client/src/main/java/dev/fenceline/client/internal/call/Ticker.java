@@ -24,10 +24,6 @@ public final class Ticker {
     this.scheduler = scheduler;
   }
 
-  public Scheduler getScheduler() {
-    return scheduler;
-  }
-
   public long getNowNanos() {
     return scheduler.getMonotonicNanos();
   }

@@ -120,7 +120,6 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     launch.request = null;
     launch.state = PartLaunch.State.IDLE;
     if (launch.failure == null) {
-      session.health.launchLosses.recordAnswer(launch.sentAtNanos);
       session.requests.recordAnswers(1, scheduler.getMonotonicNanos());
     } else if (launch.failure.getCode() == FencelineException.Code.RESOURCE_EXHAUSTED) {
       session.admission.recordRefusal();

@@ -9,7 +9,6 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The launches of one flush that still lack their acknowledgements or hints. */
 final class SentLaunches extends PendingRequest {
@@ -64,16 +63,6 @@ final class SentLaunches extends PendingRequest {
     return isPending()
         && (countUnanswered() > 0 || hasMaxTimeout())
         && !session.health.isBacklogged(replicaIndex, launches.get(0).id);
-  }
-
-  /** A copy needs no probe if it goes to no replica, or has passed the relay's retry budget. */
-  @Override
-  protected boolean tryRetransmit() {
-    boolean isFree =
-        getRoute() == Route.RELAY
-            ? countUnanswered() == 0 && session.router.isRelayAvailable()
-            : IntStream.range(0, Quorums.GROUP_SIZE).noneMatch(this::mayBeLost);
-    return isFree || session.health.launchLosses.tryRetransmit(this);
   }
 
   @Override

@@ -82,7 +82,7 @@ final class BatchSender {
   /** {@code pacing} holds the fields that tell the leader when to start a block. */
   SentBatch sendBatch(Batches.Signed signed, List<Submission> submissions, Submit pacing) {
     var batch =
-        new SentBatch(router, health.batchLosses, router.authenticateBatch(self, group, signed), submissions, pacing);
+        new SentBatch(router, router.authenticateBatch(self, group, signed), submissions, pacing);
     FencelineException distrust = health.findDistrust();
     if (distrust != null) {
       batch.failSubmissions(distrust);

@@ -115,7 +115,7 @@ public final class GroupSession {
       case RELAY_REPLY -> onRelayReply(frame.getRelayReply());
       case RELAY_REFUSAL -> {
         if (router.isRelayAvailable() && replicaIndex == view.getLeaderIndex()) {
-          requests.onRelayRefused();
+          requests.suspendRelay();
         }
       }
       case EVIDENCE -> forkDetector.observeEvidence(frame.getEvidence());

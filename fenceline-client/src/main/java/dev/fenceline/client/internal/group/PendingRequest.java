@@ -9,7 +9,6 @@ import dev.fenceline.protocol.wire.Frame;
 public abstract class PendingRequest {
   Route route = Route.DIRECT;
   long sentAtNanos;
-  long lastCopyNanos;
   long timeoutNanos;
 
   // These two are on the clock of Ticker.getResponsiveNanos.
@@ -62,11 +61,6 @@ public abstract class PendingRequest {
 
   /** Returns false if a retransmission would only lengthen the replica's queue. */
   protected boolean mayBeLost(int replicaIndex) {
-    return true;
-  }
-
-  /** Returns whether the request may be repeated now, and counts it against any budget. */
-  protected boolean tryRetransmit() {
     return true;
   }
 

@@ -28,9 +28,6 @@ public final class ReplicaHealth {
     SCANS
   }
 
-  public final LossDetector launchLosses;
-  final LossDetector batchLosses;
-
   private final Ticker ticker;
   private final List<Connection> connections;
   private final Map<Duty, long[]> suspicionEndNanos = new EnumMap<>(Duty.class);
@@ -42,6 +39,7 @@ public final class ReplicaHealth {
   private long roundTripNanos;
   private long lastProgressNanos;
   private long lastCommitNanos;
+  private long lastCommittedSendNanos;
   private boolean isStalled;
   private int unansweredCount;
   private @Nullable Fork fork;
@@ -50,8 +48,7 @@ public final class ReplicaHealth {
     this.ticker = ticker;
     this.connections = connections;
     this.lastProgressNanos = ticker.getNowNanos();
-    this.launchLosses = new LossDetector(ticker.getScheduler());
-    this.batchLosses = new LossDetector(ticker.getScheduler());
+    this.lastCommittedSendNanos = lastProgressNanos;
     this.lastCommitNanos = lastProgressNanos - Timing.QUORUM_TIMEOUT_NANOS;
     for (Duty duty : Duty.values()) {
       long[] endNanos = new long[Quorums.GROUP_SIZE];
@@ -194,12 +191,12 @@ public final class ReplicaHealth {
 
   void recordCommit(long sentAtNanos, long nowNanos) {
     lastCommitNanos = nowNanos;
-    batchLosses.recordAnswer(sentAtNanos);
+    lastCommittedSendNanos += Math.max(0, sentAtNanos - lastCommittedSendNanos);
   }
 
   /** Returns whether the leader is still committing the batches from before {@code sentAtNanos}. */
   boolean isLeaderBacklogged(long sentAtNanos, long nowNanos) {
-    return !batchLosses.isOvertaken(sentAtNanos)
+    return lastCommittedSendNanos - sentAtNanos <= 0
         && nowNanos - lastCommitNanos < Timing.QUORUM_TIMEOUT_NANOS;
   }
 

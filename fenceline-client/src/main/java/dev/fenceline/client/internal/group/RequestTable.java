@@ -4,7 +4,6 @@ import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.Quorums;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One group's unanswered requests, and the one rule that repeats them: after a timeout a request
- * goes directly to all 7 replicas, and its timeout doubles. Batches and launches also need the
- * consent of a {@link LossDetector}.
+ * goes directly to all 7 replicas, and its timeout doubles.
  */
 public final class RequestTable {
 
@@ -61,7 +59,6 @@ public final class RequestTable {
   void addRequest(Object id, PendingRequest request, Route route, long timeoutNanos) {
     request.route = route;
     request.sentAtNanos = ticker.getNowNanos();
-    request.lastCopyNanos = request.sentAtNanos;
     request.timeoutNanos = timeoutNanos;
     request.addedAtNanos = ticker.getResponsiveNanos();
     request.retryAtNanos = request.addedAtNanos + timeoutNanos;
@@ -120,41 +117,22 @@ public final class RequestTable {
     }
   }
 
-  /** Bypasses the relay for the pending requests, any of which the leader may have refused. */
-  void onRelayRefused() {
-    suspectRelay();
-    bypassRoutes(listRequests(Route.RELAY));
+  /** Sends to all 7 replicas the requests that depend on {@code failedRoute}. */
+  private void bypassRoute(Route failedRoute) {
+    for (PendingRequest request : requestsById.values()) {
+      if (request.route == failedRoute) {
+        request.switchToDirectRoute();
+        request.retryAtNanos = ticker.getResponsiveNanos() + request.timeoutNanos;
+      }
+    }
   }
 
-  /** Makes new requests bypass the relay for a while. */
-  private void suspectRelay() {
+  /** Bypasses the relay for the pending requests, and for new ones while it is suspected. */
+  void suspendRelay() {
     if (view.getLeaderIndex() != GroupView.NO_REPLICA) {
       health.suspectReplicas(ReplicaHealth.Duty.RELAY, 1 << view.getLeaderIndex());
     }
-  }
-
-  private List<PendingRequest> listRequests(Route route) {
-    return requestsById.values().stream().filter(request -> request.route == route).toList();
-  }
-
-  private void bypassRoutes(List<PendingRequest> requests) {
-    for (PendingRequest request : requests) {
-      request.switchToDirectRoute();
-      request.lastCopyNanos = ticker.getNowNanos();
-      request.retryAtNanos = ticker.getResponsiveNanos() + request.timeoutNanos;
-    }
-  }
-
-  /**
-   * Returns those of {@code requests} that may be repeated, in their order. The newest get the
-   * probes, because an answer to one of them shows that all earlier requests are lost.
-   */
-  private static List<PendingRequest> selectRetransmissions(List<PendingRequest> requests) {
-    List<PendingRequest> selected = new ArrayList<>(requests);
-    Collections.reverse(selected);
-    selected.removeIf(request -> !request.tryRetransmit());
-    Collections.reverse(selected);
-    return selected;
+    bypassRoute(Route.RELAY);
   }
 
   /** Resends what a replica should hold, since it may have dropped it. */
@@ -178,13 +156,12 @@ public final class RequestTable {
     }
     if (leaderBypassNanos != null && ticker.getResponsiveNanos() - leaderBypassNanos >= 0) {
       leaderBypassNanos = null;
-      bypassRoutes(selectRetransmissions(listRequests(Route.RELAY)));
-      bypassRoutes(selectRetransmissions(listRequests(Route.LEADER)));
+      bypassRoute(Route.RELAY);
+      bypassRoute(Route.LEADER);
     }
     int unansweredCount = countWaitingCommits();
     long oldestAgeNanos = 0;
     long responsiveNanos = ticker.getResponsiveNanos();
-    List<PendingRequest> overdue = new ArrayList<>();
     for (PendingRequest request : listRequests()) {
       long ageNanos = responsiveNanos - request.addedAtNanos;
       request.onTick(ageNanos);
@@ -193,14 +170,20 @@ public final class RequestTable {
         unansweredCount += count;
         oldestAgeNanos = Math.max(oldestAgeNanos, ageNanos);
       }
-      boolean isQueued =
-          ageNanos < request.maxQueueingNanos
-              && health.isLeaderBacklogged(request.sentAtNanos, nowNanos);
-      if (!isQueued && responsiveNanos - request.retryAtNanos >= 0) {
-        overdue.add(request);
+      if (ageNanos < request.maxQueueingNanos
+          && health.isLeaderBacklogged(request.sentAtNanos, nowNanos)) {
+        continue;
+      }
+      if (responsiveNanos - request.retryAtNanos < 0) {
+        continue;
+      }
+      if (request.route == Route.RELAY && count > 0) {
+        retransmitRequest(request, nowNanos);
+        suspendRelay();
+      } else if (request.route != Route.RELAY || router.tryBypassRelay(1)) {
+        retransmitRequest(request, nowNanos);
       }
     }
-    handleTimeouts(overdue, nowNanos);
     health.checkProgress(nowNanos, unansweredCount, oldestAgeNanos);
     boolean hasWindow =
         admission.updateWindow(
@@ -212,26 +195,9 @@ public final class RequestTable {
     return hasWindow || leaderBypassNanos != null || !requestsById.isEmpty();
   }
 
-  private void handleTimeouts(List<PendingRequest> overdue, long nowNanos) {
-    boolean isRelayLate =
-        overdue.stream()
-            .anyMatch(request -> request.route == Route.RELAY && request.countUnanswered() > 0);
-    if (isRelayLate) {
-      suspectRelay();
-    }
-    overdue.removeIf(request -> request.route == Route.RELAY && !router.tryBypassRelay(1));
-    overdue.forEach(request -> request.hasTimedOut = true);
-    selectRetransmissions(overdue).forEach(request -> retransmitRequest(request, nowNanos));
-    if (isRelayLate) {
-      List<PendingRequest> relayed = new ArrayList<>(listRequests(Route.RELAY));
-      relayed.removeIf(request -> request.hasTimedOut);
-      bypassRoutes(selectRetransmissions(relayed));
-    }
-  }
-
   private void retransmitRequest(PendingRequest request, long nowNanos) {
     request.onTimeout(nowNanos);
-    request.lastCopyNanos = nowNanos;
+    request.hasTimedOut = true;
     request.timeoutNanos = Math.min(2 * request.timeoutNanos, Timing.MAX_TIMEOUT_NANOS);
     request.retryAtNanos = ticker.getResponsiveNanos() + request.timeoutNanos;
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {

@@ -28,13 +28,11 @@ final class SentBatch extends PendingRequest {
   boolean isProbe;
 
   private final Router router;
-  private final LossDetector losses;
   private final Submit pacing;
   private @Nullable Frame frameWithParts;
 
-  SentBatch(Router router, LossDetector losses, Batches.Signed signed, List<Submission> submissions, Submit pacing) {
+  SentBatch(Router router, Batches.Signed signed, List<Submission> submissions, Submit pacing) {
     this.router = router;
-    this.losses = losses;
     this.signed = signed;
     this.submissions = submissions;
     this.pacing = pacing;
@@ -83,11 +81,6 @@ final class SentBatch extends PendingRequest {
       frameWithParts = createFrame(part -> true);
     }
     return frameWithParts;
-  }
-
-  @Override
-  protected boolean tryRetransmit() {
-    return losses.tryRetransmit(this);
   }
 
   @Override
