@@ -57,6 +57,8 @@ Commits a second in the last 6 to 15 s of the burst, with the window of 256. Eac
 
 ## What remains
 
+- **12 real coordinators still collapse with the fix and default settings:** 482/s and then 71/s of 4,000 offered, with one leader change and 182 to 405 copies of launches for each commit.
+  That is one run, after a warm-up that did not finish, and the coordinators were short of CPU time too. Each may queue 1,024 requests in a group before its window starts, so 17% had one in seconds 7 to 15.
 - The least commit window does not shrink with the number of coordinators. Shrinking it while batches are slow is untried: it would also limit a client whose group is slow only for its disks.
 - A sudden overload starts the admission window after 2 to 4 s, and the commits admitted until then wait for up to 10 s. Goodput dips by a third as that queue ends.
 - A window renews itself while any request is over 107 ms old. On saturated cores that is always so: after a leader's kill at 1,300/s, 2,898 decisions were refused from 5 s later on.
