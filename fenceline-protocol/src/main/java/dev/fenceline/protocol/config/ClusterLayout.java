@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig.Member;
 import dev.fenceline.protocol.config.ClusterConfig.Terminal;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -141,12 +142,19 @@ public record ClusterLayout(
     return new ClusterLayout(groupCount, newMembers, terminals);
   }
 
-  /** Adds consumers of every group that have no port, on the first coordinator's host. */
+  /** Adds consumers of every group that have no port, round-robin on the coordinators' hosts. */
   public ClusterLayout withApplicationConsumers(int firstIndex, int count) {
     checkRange("application consumers", count, 0, MAX_APPLICATION_CONSUMERS);
-    String host = Objects.requireNonNull(members.get(Principal.ofCoordinator(0))).host();
+    List<String> hosts =
+        members.entrySet().stream()
+            .filter(entry -> entry.getKey().role() == Principal.Role.COORDINATOR)
+            .sorted(Comparator.comparingInt(entry -> entry.getKey().index()))
+            .map(entry -> entry.getValue().host())
+            .distinct()
+            .toList();
     Map<Principal, Member> newMembers = new LinkedHashMap<>(members);
     for (int index = firstIndex; index < firstIndex + count; index++) {
+      String host = hosts.get((index - firstIndex) % hosts.size());
       newMembers.put(
           Principal.ofConsumer(index),
           new Member(ByteString.EMPTY, host, 0, 0, Set.of(), getShare(0, 1, groupCount)));
