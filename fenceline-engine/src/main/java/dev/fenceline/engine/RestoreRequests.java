@@ -105,6 +105,14 @@ final class RestoreRequests {
                       state.recoveryPlans.getChunk(
                           request.getReadPlanChunk().getStartGeneration(),
                           request.getReadPlanChunk().getIndex())));
+      case RESTORE_OUTAGES -> {
+        RestoreAnswer.Builder answer = RestoreAnswer.newBuilder();
+        if (state.restores.awaitsAcceptance()) {
+          answer.setRestoredOutages(
+              state.sharedConsumers.restoreOutages(request.getRestoreOutages()));
+        }
+        yield encodeAnswer(request, answer);
+      }
       default -> executeCommonStep(sender, request);
     };
   }

@@ -107,6 +107,10 @@ final class RestoreState {
     return isSuspended;
   }
 
+  boolean awaitsAcceptance() {
+    return isSuspended && restores.getLast().getOperatorSignature().isEmpty();
+  }
+
   /** Refuses a request whose result a lost block could contradict. */
   void checkRequest(Request.KindCase kind) throws RefusalException {
     if (kind != Request.KindCase.RESTORE

@@ -14,6 +14,8 @@ import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.FailoverRow;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.FailoverUpdate;
+import dev.fenceline.protocol.wire.JournalOutages;
+import dev.fenceline.protocol.wire.OutageList;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Result;
 import java.util.List;
@@ -27,15 +29,16 @@ import java.util.TreeMap;
 final class SharedConsumers {
   private final GroupState group;
   private final Map<Integer, FailoverState> states = new TreeMap<>();
+  private FailoverState restoredOutages = FailoverState.getDefaultInstance();
   private boolean isRowChanged;
 
   SharedConsumers(GroupState group, StateReader reader) {
     this.group = group;
     byte[] row = reader.get(KeySpace.FAILOVER.createKey(0));
     if (row != null) {
-      KeySpace.parseRow(FailoverRow.parser(), row)
-          .getStatesList()
-          .forEach(state -> states.put(state.getSharedConsumer(), state));
+      FailoverRow stored = KeySpace.parseRow(FailoverRow.parser(), row);
+      stored.getStatesList().forEach(state -> states.put(state.getSharedConsumer(), state));
+      restoredOutages = stored.getRestoredOutages();
     }
   }
 
@@ -80,6 +83,31 @@ final class SharedConsumers {
     return result;
   }
 
+  /** Selects and returns the outages with which the shards start the current history. */
+  FailoverState restoreOutages(JournalOutages journal) throws RefusalException {
+    checkOutageSize(journal.getOutages());
+    FailoverState stored =
+        states.getOrDefault(CommandCursors.LEDGER_CONSUMER, FailoverState.getDefaultInstance());
+    FailoverState backup =
+        stored.getRestartEpoch() < restoredOutages.getRestartEpoch() ? restoredOutages : stored;
+    boolean usesBackup =
+        !journal.getIsAfterBackup()
+            && backup.hasOutages()
+            && !backup.getOutages().getIsOverflowed();
+    FailoverState.Builder restored =
+        FailoverState.newBuilder()
+            .setSharedConsumer(CommandCursors.LEDGER_CONSUMER)
+            .setRestartEpoch(group.restores.getRestartEpoch());
+    if (usesBackup || journal.hasOutages()) {
+      restored.setOutages(
+          (usesBackup ? backup.getOutages() : journal.getOutages())
+              .toBuilder().setSequence(group.sequence).setIsShared(true));
+    }
+    restoredOutages = restored.build();
+    isRowChanged = true;
+    return restoredOutages;
+  }
+
   /** Lists the shared consumers of applications, unless the group has lost their members. */
   List<FailoverState> listApplications() {
     return states.values().stream()
@@ -93,7 +121,11 @@ final class SharedConsumers {
 
   void captureChanges(Checkpoint checkpoint) {
     if (isRowChanged) {
-      byte[] row = FailoverRow.newBuilder().addAllStates(states.values()).build().toByteArray();
+      FailoverRow.Builder stored = FailoverRow.newBuilder().addAllStates(states.values());
+      if (restoredOutages.getRestartEpoch() > 0) {
+        stored.setRestoredOutages(restoredOutages);
+      }
+      byte[] row = stored.build().toByteArray();
       checkpoint.addChange(writer -> writer.put(KeySpace.FAILOVER.createKey(0), row));
       isRowChanged = false;
     }
@@ -110,7 +142,12 @@ final class SharedConsumers {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, ReasonCode.SHARED_CONSUMER_UNKNOWN, shared, group.group);
     }
-    int outageBytes = update.getOutages().getSerializedSize();
+    checkOutageSize(update.getOutages());
+    CommandReports.checkReports(update.getReportsList());
+  }
+
+  private static void checkOutageSize(OutageList outages) throws RefusalException {
+    int outageBytes = outages.getSerializedSize();
     if (outageBytes > Limits.MAX_OUTAGE_LIST_BYTES) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT,
@@ -118,7 +155,6 @@ final class SharedConsumers {
           outageBytes,
           Limits.MAX_OUTAGE_LIST_BYTES);
     }
-    CommandReports.checkReports(update.getReportsList());
   }
 
   private boolean isConsumer(int index) {
@@ -142,6 +178,9 @@ final class SharedConsumers {
     if (shared == CommandCursors.LEDGER_CONSUMER) {
       // A shard of version 3, or of the lost history, may have run any earlier command.
       state.setClaimedCursor(CommandCursors.createBlockEnd(group.sequence - 1));
+      if (restoredOutages.getRestartEpoch() == restartEpoch && restoredOutages.hasOutages()) {
+        state.setOutages(restoredOutages.getOutages());
+      }
     } else if (stored == null) {
       long cursor = CommandCursors.createBlockEnd(group.retention.getAcknowledgedSequence(shared));
       state.setClaimedCursor(cursor).setFinishedCursor(cursor);

@@ -140,7 +140,7 @@ final class OutagePublisher {
     return isEmptyAndAbsent || list.build().equals(current) ? null : list.build();
   }
 
-  /** After a restore the group has no list, and a standby's journal may lack the last change. */
+  /** Selects the shard that stores a group's first list. A standby may have no outages yet. */
   private boolean isPreferredPublisher() {
     return failover.getRole().getIsActive()
         || listShards().getFirst().equals(environment.keyring().getPrincipal());

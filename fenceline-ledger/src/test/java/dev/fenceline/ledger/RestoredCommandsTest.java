@@ -17,6 +17,7 @@ import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.ledger.storage.SnapshotFile;
+import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
@@ -107,6 +108,40 @@ final class RestoredCommandsTest {
   @AfterEach
   void closeLedger() throws IOException {
     ledger.close();
+  }
+
+  /** Another shard has refused command 2, after an outage change that this one has missed too. */
+  @Test
+  void skipsAnUnseenCommandAndAdoptsTheRestoredOutagesOfSeveralShards() throws IOException {
+    Result.Builder outages = Result.newBuilder();
+    outages
+        .getRestoreBuilder()
+        .getRestoredOutagesBuilder()
+        .setSharedConsumer(CommandCursors.LEDGER_CONSUMER)
+        .setRestartEpoch(RESTART_EPOCH)
+        .getOutagesBuilder()
+        .setSequence(2)
+        .setIsShared(true)
+        .addOutages(Outage.newBuilder().setResource(CRANE).setIsDown(true));
+    Result.Builder reinstated = createCommand(2).toBuilder();
+    reinstated.getAppliedBuilder().addOriginsBuilder().setSequence(2);
+    ledger.onPositionVerified(0);
+
+    applyBlocks(
+        List.of(
+            BLOCKS.get(0),
+            createBlock(
+                createRestoredReceipt(2).setIsSuspended(true),
+                outages.build(),
+                reinstated.build())));
+    applyBlocks(
+        List.of(
+            BLOCKS.get(2),
+            createBlock(createRestoredReceipt(4), createCommand(3, OTHER_DECISION))));
+
+    assertThat(readStates()).startsWith(COMMAND_EXECUTED, COMMAND_UNKNOWN);
+    assertThat(readState(CRANE, OTHER_DECISION, 3)).isEqualTo(CommandState.COMMAND_REFUSED);
+    assertThat(ledger.getDurableState().getStatus().getUnseenCommands(0).getCommandCount()).isOne();
   }
 
   @Test

@@ -107,7 +107,7 @@ public final class RestoreAcceptance {
       RecoveryPlan plan =
           isContinued
               ? readPlan(Objects.requireNonNull(recovery), heads.keySet())
-              : createPlan(heads, suspended, excludedGroups, report);
+              : createPlan(heads, suspended, excludedGroups, ignoresUnreachable, report);
       if (plan != null) {
         PlanExecution execution = new PlanExecution(session, plan, heads);
         List<PartStatus> statuses = execution.applyPlan();
@@ -195,6 +195,7 @@ public final class RestoreAcceptance {
       SortedMap<Integer, Inspection> heads,
       List<Inspection> suspended,
       Set<Integer> excludedGroups,
+      boolean ignoresUnreachable,
       RecoveryReport report)
       throws IOException {
     startRecovery(heads, suspended);
@@ -205,6 +206,7 @@ public final class RestoreAcceptance {
     }
     report.recordLostReceipts();
     for (CertifiedChain chain : sources.chains.values()) {
+      SharedOutages.restoreOutages(session, chain.head.receipt(), ignoresUnreachable);
       signRestores(chain.head);
       // The other groups remember a signed restore, which exposes a later one that contradicts it.
       fenceGroups(session.inspectGroup(chain.head.getGroup()), heads.keySet());

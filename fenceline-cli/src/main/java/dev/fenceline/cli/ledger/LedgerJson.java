@@ -22,6 +22,7 @@ import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.UnseenCommands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -41,8 +42,11 @@ final class LedgerJson {
             .put(
                 "skipped_command_count",
                 status.getRecoveriesList().stream()
-                    .mapToLong(LedgerRecovery::getSkippedCommandCount)
-                    .sum())
+                        .mapToLong(LedgerRecovery::getSkippedCommandCount)
+                        .sum()
+                    + status.getUnseenCommandsList().stream()
+                        .mapToLong(UnseenCommands::getCommandCount)
+                        .sum())
             .put("violation_count", status.getViolationCount())
             .put("is_forked", status.hasEvidence())
             .put("stream_error", status.getStreamError());

@@ -4,6 +4,7 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.HeadKind;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import dev.fenceline.ledger.ReplicatedShardState;
@@ -97,6 +98,14 @@ final class RecoverCommand implements Callable<Integer> {
     long maxSequence = Objects.requireNonNullElse(throughSequence, Long.MAX_VALUE);
     Receipt head = maxSequence == 0 ? null : readHead(consumer, group);
     List<Outage> outageChanges = options.listOutageChanges(directory, group);
+    if (head != null
+        && head.getIsSuspended()
+        && !outageChanges.isEmpty()
+        && GroupAssignments.listShards(directory.getConfig(), group).size() > 1) {
+      throw new IOException(
+          "`group accept-restore` replaces the outages of every shard of group=%d; omit --set-down and --set-up, and use `external set-down` or `set-up` after the acceptance"
+              .formatted(group));
+    }
     boolean skipsCommands = commandPolicy.equals("skip");
     Optional<FailoverResult> replicated =
         head == null || head.getIsSuspended()

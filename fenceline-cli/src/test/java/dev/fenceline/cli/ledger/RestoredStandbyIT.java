@@ -23,7 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two real shards that keep running while their real group is restored from a backup. */
+/** Two real shards whose real group is restored from a backup. */
 final class RestoredStandbyIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final String CRANE = "T01/quay/crane";
@@ -32,20 +32,8 @@ final class RestoredStandbyIT {
 
   @Test
   void keepsAnOutageFromAfterTheBackupAndTakesOver(@TempDir Path backups) throws Exception {
-    runCommand(
-            "cluster",
-            "init",
-            "--directory",
-            root,
-            "--groups=1",
-            "--terminals=1",
-            "--coordinators=1",
-            "--base-port=0",
-            "--ledger-standbys",
-            "--set=min_free_disk_bytes=0")
-        .getOutput();
-    ClusterDirectory directory = ClusterDirectory.open(root);
-    try (var cluster = new LocalCluster(directory)) {
+    try (var cluster = createCluster()) {
+      ClusterDirectory directory = cluster.getDirectory();
       cluster.startWithoutGateway();
       assertThat(commitAndAwaitCommand("kept")).isEqualTo(CommandState.COMMAND_EXECUTED);
       Path backup = backups.resolve("backup");
@@ -54,6 +42,7 @@ final class RestoredStandbyIT {
       assertThat(commitAndAwaitCommand("lost")).isEqualTo(CommandState.COMMAND_REFUSED);
 
       restoreGroup(cluster, backup);
+      acceptRestore();
 
       assertThat(commitAndAwaitCommand("lost")).isEqualTo(CommandState.COMMAND_REFUSED);
       assertThat(commitAndAwaitCommand("new")).isEqualTo(CommandState.COMMAND_REFUSED);
@@ -66,6 +55,54 @@ final class RestoredStandbyIT {
       runCommand("external", "set-up", "--directory", root, CRANE).getOutput();
       assertThat(commitAndAwaitCommand("last")).isEqualTo(CommandState.COMMAND_EXECUTED);
     }
+  }
+
+  @Test
+  void keepsAnOutageThatAStoppedShardHasMissed(@TempDir Path backups) throws Exception {
+    Principal staleShard = Principal.ofConsumer(0);
+    try (var cluster = createCluster()) {
+      cluster.startWithoutGateway();
+      runCommand("external", "set-down", "--directory", root, CRANE + "-2").getOutput();
+      Path backup = backups.resolve("backup");
+      runCommand("backup", "--directory", root, "--group=0", "--output", backup).getOutput();
+      cluster.stopMember(staleShard);
+      runCommand("external", "set-down", "--directory", root, CRANE).getOutput();
+      assertThat(commitAndAwaitCommand("lost")).isEqualTo(CommandState.COMMAND_REFUSED);
+
+      restoreGroup(cluster, backup);
+      runCommand(
+              "external",
+              "recover",
+              "--directory",
+              root,
+              "--index=0",
+              "--group=0",
+              "--commands=execute")
+          .getOutput();
+      cluster.start(List.of(staleShard));
+      acceptRestore();
+
+      assertThat(commitAndAwaitCommand("new")).isEqualTo(CommandState.COMMAND_REFUSED);
+      cluster.killMember(Principal.ofConsumer(1));
+      assertThat(commitAndAwaitCommand("stale")).isEqualTo(CommandState.COMMAND_REFUSED);
+      assertThat(commitAndAwaitCommand("lost")).isEqualTo(CommandState.COMMAND_UNKNOWN);
+    }
+  }
+
+  private LocalCluster createCluster() throws Exception {
+    runCommand(
+            "cluster",
+            "init",
+            "--directory",
+            root,
+            "--groups=1",
+            "--terminals=1",
+            "--coordinators=1",
+            "--base-port=0",
+            "--ledger-standbys",
+            "--set=min_free_disk_bytes=0")
+        .getOutput();
+    return new LocalCluster(ClusterDirectory.open(root));
   }
 
   private void restoreGroup(LocalCluster cluster, Path backup) throws Exception {
@@ -88,6 +125,9 @@ final class RestoredStandbyIT {
             sequence)
         .getOutput();
     cluster.start(replicas);
+  }
+
+  private void acceptRestore() {
     runCommand("group", "accept-restore", "--directory", root, "--group=0").getOutput();
   }
 

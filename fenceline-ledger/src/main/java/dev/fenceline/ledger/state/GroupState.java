@@ -26,7 +26,9 @@ import dev.fenceline.protocol.wire.LedgerStatusOrBuilder;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.UnseenCommands;
 import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -131,7 +133,8 @@ public final class GroupState implements AutoCloseable {
       status.setRewind(entry.getRewind()).clearFirstUnconfirmedSequence();
       return entry;
     }
-    LedgerEntry.Builder completed = entry.toBuilder().clearBranchIdPrefixes().clearRefusals();
+    LedgerEntry.Builder completed =
+        entry.toBuilder().clearBranchIdPrefixes().clearRefusals().clearUnseenCommands();
     var refusedCommands = new CommandPacker();
     // Only an entry of 0.1.0 has results outside blocks.
     int repeatedCount =
@@ -164,6 +167,12 @@ public final class GroupState implements AutoCloseable {
 
   /** Returns whether {@code entry} did not execute the commands of {@code applied}. */
   public static boolean isCommandSkipped(LedgerEntryOrBuilder entry, Applied applied) {
+    return isSkippedByRecovery(entry, applied)
+        || (entry.hasUnseenCommands()
+            && containsTimestamp(entry.getUnseenCommands(), applied.getCommitTimestamp()));
+  }
+
+  private static boolean isSkippedByRecovery(LedgerEntryOrBuilder entry, Applied applied) {
     return entry.getAreCommandsSkipped()
         || (entry.getMaxSkippedTimestamp() > 0
             && applied.getCommitTimestamp() <= entry.getMaxSkippedTimestamp())
@@ -282,7 +291,9 @@ public final class GroupState implements AutoCloseable {
   /** A command that waited behind a reservation runs after a skip, whatever its timestamp. */
   private boolean mayBeSkipped(CommandQuery query) {
     boolean followsSkips = recoveries.followsEverySkip(query.getSequence());
-    return recoveries.mayBeSkipped(query) && (!followsSkips || mayBeRestored(query));
+    return (recoveries.mayBeSkipped(query) && (!followsSkips || mayBeRestored(query)))
+        || status.getUnseenCommandsList().stream()
+            .anyMatch(unseen -> containsTimestamp(unseen, query.getCommitTimestamp()));
   }
 
   /** Returns whether a restore makes the shard skip the command, or ask about it. */
@@ -357,7 +368,13 @@ public final class GroupState implements AutoCloseable {
       Result.KindCase kind = StreamBlock.getKind(result);
       if (kind == Result.KindCase.FAILOVER) {
         applyBranches(entry, refusedCommands);
-        adoptSharedOutages(StreamBlock.parseResult(result).getFailover());
+        FailoverResult failover = StreamBlock.parseResult(result).getFailover();
+        if (failover.getHasReplacedOutages()) {
+          adoptSharedOutages(failover.getState());
+        }
+      } else if (kind == Result.KindCase.RESTORE) {
+        applyBranches(entry, refusedCommands);
+        applyRestoreAnswer(StreamBlock.parseResult(result).getRestore());
       } else if (kind == Result.KindCase.APPLIED && remainingCount > 0) {
         remainingCount--;
       } else if (kind == Result.KindCase.APPLIED) {
@@ -378,10 +395,44 @@ public final class GroupState implements AutoCloseable {
     }
   }
 
-  private void adoptSharedOutages(FailoverResult result) {
-    FailoverState state = result.getState();
+  private void applyRestoreAnswer(RestoreAnswer answer) {
+    if (answer.hasRestoredOutages()) {
+      status.addUnseenCommands(
+          UnseenCommands.newBuilder()
+              .setRestartEpoch(answer.getRestoredOutages().getRestartEpoch()));
+      adoptSharedOutages(answer.getRestoredOutages());
+    }
+  }
+
+  /**
+   * Returns whether {@code applied} is reinstated from a history that had several shards. The rest
+   * of a partly reinstated branch has no origin, and is identified by its timestamp.
+   */
+  private boolean isUnseen(Applied applied) {
+    if (status.getUnseenCommandsCount() == 0) {
+      return false;
+    }
+    UnseenCommands unseen = status.getUnseenCommands(status.getUnseenCommandsCount() - 1);
+    return applied.getOriginsCount() > 0
+        ? applied.getOrigins(0).getRestartEpoch() < unseen.getRestartEpoch()
+        : containsTimestamp(unseen, applied.getCommitTimestamp());
+  }
+
+  private static boolean containsTimestamp(UnseenCommands unseen, long timestamp) {
+    return timestamp >= unseen.getMinTimestamp() && timestamp <= unseen.getMaxTimestamp();
+  }
+
+  private static void addUnseenCommand(UnseenCommands.Builder unseen, long timestamp) {
+    if (unseen.getCommandCount() == 0 || timestamp < unseen.getMinTimestamp()) {
+      unseen.setMinTimestamp(timestamp);
+    }
+    unseen
+        .setMaxTimestamp(Math.max(unseen.getMaxTimestamp(), timestamp))
+        .setCommandCount(unseen.getCommandCount() + 1);
+  }
+
+  private void adoptSharedOutages(FailoverState state) {
     if (state.getSharedConsumer() == CommandCursors.LEDGER_CONSUMER
-        && result.getHasReplacedOutages()
         && state.getOutages().getIsShared()
         && !recoveries.hasAdoptedOutages(state)) {
       outages.clear();
@@ -436,12 +487,19 @@ public final class GroupState implements AutoCloseable {
       LedgerEntry.Builder entry,
       CommandPacker refusedCommands) {
     Applied applied = branch.applied();
+    if (isUnseen(applied)) {
+      addUnseenCommand(
+          status.getUnseenCommandsBuilder(status.getUnseenCommandsCount() - 1),
+          applied.getCommitTimestamp());
+      addUnseenCommand(entry.getUnseenCommandsBuilder(), applied.getCommitTimestamp());
+      return;
+    }
     if (entry.getSkippedDecisionsCount() > 0
         && entry.getSkippedDecisionsList().contains(applied.getDecision())) {
       recoveries.onReservedCommandSkipped(applied.getDecision(), applied.getCommitTimestamp());
       return;
     }
-    if (isCommandSkipped(entry, applied)) {
+    if (isSkippedByRecovery(entry, applied)) {
       recoveries.onCommandSkipped(applied.getCommitTimestamp());
       return;
     }
