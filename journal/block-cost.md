@@ -89,6 +89,20 @@ With two liars the gain at p99 is gone. A quorum then needs all 4 honest followe
 A leader sends each follower about 10 kB for each block, half of it relayed launches by estimate. A script that sent messages to 5 hosts every 6 ms took about 0.4 ms longer for 10 kB than for 500 bytes, on two of three hosts; the third was too noisy.
 So moving the launches off the leader could save 0.4 ms, and was not built. That bare round trip had a p99 of 5 to 14 ms on otherwise idle hosts, and a commit has three.
 
+## After the warm-up
+
+Every comparison above ends within 150 s of a start, while the compilers take 7 to 18% of a host. On the sixth cluster, one unchecked run of each build was measured in minutes 5 to 11, with the compilers under 2%.
+0.2.0 then had 24 / 58 in one group, and this commit path 20 / 45. **So part of the earlier gain was a faster warm-up,** and the steady ratio at p99 was 0.78.
+
+That run switched its interval every 6 s. Cells are over about 75 seconds each, for all commits.
+
+| interval | 8 | **12** | 16 | 20 |
+| --- | --- | --- | --- | --- |
+| median of each second's p50 | 19.5 | 20.5 | 22.5 | 24.6 |
+| median; mean of each second's p99 | 47; 50 | 39; 43 | 35; 42 | 39; 45 |
+
+16 ms would trade 2 ms of the median for 2 to 4 ms of the tail here, and would add up to 4 ms to both on fast hosts. The default stays at 12.
+
 ## Distant sites
 
 A leader made one block in each round trip, and clients took a request of over 107 ms for a sign of overload. In the simulator, 80 ms refused the design load.

@@ -53,3 +53,15 @@ Each figure is the share of the affected code in a profile at saturation, times 
 | Less work on the replicas that give no hints | under 1 | They already only store the parts and pass the barrier. |
 
 Together they would not reach the target. A commit's marginal cost of about 1.65 ms already exceeds the 1.55 ms that 14 cores have for it at 9,000/s, before any block's signatures and syncs.
+
+## End to end
+
+The local terminal at 5,600/s from 3 coordinators, seconds 65 to 90, alternating on a 32-core machine that ran nothing else. All pass `check`.
+The later build has this entry's changes, [the compaction fix](compaction-cost.md), whose gain mostly comes later than this window, and [fewer Resolve requests](bug-overload-collapse.md). They were not timed separately here.
+
+| build | replica CPU time a commit, ms | refused, of 140,000 | commit p50, ms | p99 | vCPU wait in the run, s |
+| --- | --- | --- | --- | --- | --- |
+| `4d7ff9bf` | 2.79; 2.32; 2.33 | 35,752; 3,827; 8,578 | 468; 119; 264 | infinite in all | 290; 28; 31 |
+| `91d8fecb` | 2.22; 2.20; 2.26 | 0; 3,411; 0 | 121; 108; 68 | 646; infinite; 495 | 108; 120; 48 |
+
+The median CPU time fell by 5%. An earlier series of ramps, bursts and leader faults was lost: the host withheld over a third of the machine's CPU time, and my script misread the timeline.

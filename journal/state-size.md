@@ -1,7 +1,7 @@
 # The size of a large state
 
 The manual allowed 1.85 kB for a decision, an estimate from before [compression](disk-footprint.md). A cluster writes 7 copies and commits a few thousand decisions a second,
-so `tools/MeasureState.java` drives one engine and one RocksDB store instead, at about 14,000 commits a second. [The manual](../docs/storage.md#the-size-of-the-state) has the table.
+so `MeasureState` drives one engine and one RocksDB store instead, at about 14,000 commits a second. [The manual](../docs/storage.md#the-size-of-the-state) has the table.
 
 ## Results
 

@@ -1,3 +1,5 @@
+package dev.fenceline.testkit;
+
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.engine.Engine;
