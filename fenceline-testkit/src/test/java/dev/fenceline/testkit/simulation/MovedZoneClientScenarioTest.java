@@ -3,6 +3,7 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.BranchId;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
@@ -124,6 +125,22 @@ final class MovedZoneClientScenarioTest {
     assertThat(retry.branchIndex()).hasValue(1);
     assertThat(scenario.awaitResult(startCommit(1, "call", createLine("other"))))
         .isInstanceOf(Outcome.Conflict.class);
+  }
+
+  @Test
+  void addsNoEqualBranchAfterMove() {
+    Branch branch = Scenario.createLease("vessel", 0, 1);
+    Decision launched = getClient(0).launch(Scenario.createId("call"), List.of(branch));
+    BranchId launchedId = launched.getBranchIds().getFirst();
+    freezeZone(2_000);
+    sealZone();
+    assertThat(commitLine("after").groups()).containsExactly(1);
+
+    assertThat(launched.addBranch(branch)).isEqualTo(launchedId);
+    assertThat(launched.getBranchIds()).containsExactly(launchedId);
+    BranchId otherId = launched.addBranch(createLine("other"));
+    launched.withdrawBranch(launchedId);
+    assertThat(launched.getBranchIds()).containsExactly(otherId);
   }
 
   @Test

@@ -80,11 +80,16 @@ final class DecisionHandle implements Decision {
     checkSpeculating();
     EncodedBranch encoded =
         encoder.encodeBranch(decision.key, encoder.routeDecision(decision.key), branch);
-    if (!getBranchIds().contains(encoded.id)) {
-      checkBranchCount(branches.size() + 1);
-      dispatcher.execute(() -> decision.addBranches(List.of(encoded)));
-      branches.add(encoded);
+    for (EncodedBranch launched : branches) {
+      // After a zone move, equal effects have another id than at their launch.
+      if (launched.id.equals(encoded.id)
+          || launched.hasId(encoded.id, decision.key, decision.router.getShardMap())) {
+        return launched.id;
+      }
     }
+    checkBranchCount(branches.size() + 1);
+    dispatcher.execute(() -> decision.addBranches(List.of(encoded)));
+    branches.add(encoded);
     return encoded.id;
   }
 
