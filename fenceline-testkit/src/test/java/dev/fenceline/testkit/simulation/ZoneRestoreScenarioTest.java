@@ -1,28 +1,40 @@
 package dev.fenceline.testkit.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneRestoreScenarioTest {
-  @Test
-  void refusesASourceWhoseBackupPrecedesTheMoveWithoutARecord(@TempDir Path directory) {
-    SimulatedCluster cluster = new Scenario(ClusterPlan.createDefault(2)).cluster;
+  private final Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
+  private final SimulatedCluster cluster = scenario.cluster;
+  private MembershipOperator membership;
+  private RecoveryOperator operator;
+  private List<SimulatedBackups> backups;
+
+  @BeforeEach
+  void createBackups() {
     var oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
     cluster.getMonitor().setRestoreOracle(oracle);
     var sampler = new RandomSampler(new SplittableRandom(1));
-    var membership = new MembershipOperator(cluster);
+    membership = new MembershipOperator(cluster);
     var workload = new RestoreWorkload(cluster, sampler, oracle, true, _ -> {});
-    var operator = new RecoveryOperator(cluster, oracle, workload, membership, _ -> {});
+    operator = new RecoveryOperator(cluster, oracle, workload, membership, _ -> {});
     // A signed entry shows that the consumer is an application, so no record is expected.
     var consumer = cluster.getConsumer().getPrincipal();
     membership.submitChange(
@@ -30,31 +42,73 @@ class ZoneRestoreScenarioTest {
             cluster.getConfig(), consumer, cluster.getConfig().getMember(consumer)));
     workload.scheduleOperations(10, Duration.ofSeconds(1).toNanos());
     cluster.runFor(Duration.ofSeconds(3));
-    List<SimulatedBackups> backups =
+    backups =
         List.of(
             new SimulatedBackups(cluster, sampler, oracle, 0),
             new SimulatedBackups(cluster, sampler, oracle, 1));
     backups.forEach(SimulatedBackups::createBackup);
+  }
+
+  @Test
+  void refusesASourceWhoseBackupPrecedesTheMoveWithoutARecord(@TempDir Path directory) {
+    ZoneMove move = moveZone();
+    backups.get(move.source()).restartGroup();
+
+    assertThatThrownBy(() -> acceptRestore(directory, move.source()))
+        .hasMessageContaining("acceptances keep failing")
+        .hasMessageContaining("the move of " + move.selector());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Lost versions look like those of a move that the client has not learned",
+      withExceptions = AssertionError.class)
+  void reportsVersionsThatTheSourceHasLostAsFinal(@TempDir Path directory) {
+    FencelineClient client = cluster.getCoordinator(0).getClient();
+    for (int group = 0; group < 2; group++) {
+      Branch line = Branch.of(new Effect.PostLedgerLine(getAccount(group), 1, 0, ""));
+      scenario.awaitCommit(client.commit(Scenario.createId("lost-" + group), List.of(line)));
+    }
+    ZoneMove move = moveZone();
+    operator.loseExternalService();
+    backups.get(move.source()).restartGroup();
+    acceptRestore(directory, move.source());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    Throwable failure =
+        scenario.awaitResult(
+            client
+                .readHistory(getAccount(move.source()), 1, 10)
+                .handle((_, cause) -> cause.getCause()));
+    assertThat(failure)
+        .isInstanceOfSatisfying(
+            FencelineException.class,
+            refusal ->
+                assertThat(refusal.getCode())
+                    .as(refusal.getMessage())
+                    .isEqualTo(FencelineException.Code.EFFECTS_LOST));
+  }
+
+  private static String getAccount(int group) {
+    return ClusterPlan.getZone(group) + "/lost-account";
+  }
+
+  private ZoneMove moveZone() {
     var plan =
         new ZoneMoveOperator.Plan(
             ZoneMoveOperator.Interruption.KILL_TARGET_LEADER, ZoneMoveOperator.Step.CLEAR, false);
     var mover = new ZoneMoveOperator(cluster, membership, plan, _ -> {});
     mover.moveZones(Duration.ofSeconds(3).toNanos());
     mover.finishOpenMove();
-    ZoneMove move =
-        cluster.getMembership().getConfig().log().listZoneMoves().stream()
-            .filter(each -> each.state() == ZoneMove.State.COMPLETED)
-            .findFirst()
-            .orElseThrow();
-    backups.get(move.source()).restartGroup();
+    return cluster.getMembership().getConfig().log().listZoneMoves().stream()
+        .filter(each -> each.state() == ZoneMove.State.COMPLETED)
+        .findFirst()
+        .orElseThrow();
+  }
 
-    assertThatThrownBy(
-            () -> {
-              do {
-                backups.get(move.source()).startAcceptance();
-              } while (!operator.acceptRestores(directory, Set.of(move.source())));
-            })
-        .hasMessageContaining("acceptances keep failing")
-        .hasMessageContaining("the move of " + move.selector());
+  private void acceptRestore(Path directory, int group) {
+    do {
+      backups.get(group).startAcceptance();
+    } while (!operator.acceptRestores(directory, Set.of(group)));
   }
 }
