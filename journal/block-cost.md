@@ -54,7 +54,7 @@ An experimental build switched the interval every 6 s. Cells are the single-grou
 
 ## What is left
 
-[Performance](../docs/performance.md#small-machines-at-the-design-load) has the three alternating runs: p99 fell to 0.61 to 0.67 of 0.2.0's, not to half. These are the stages of a single-group commit, as medians of those runs.
+In three alternating runs of `9c98ccc0`, in seconds 105 to 145, the single-group p99 was 51, 50 and 61 against 77, 83 and 95. So it fell to 0.61 to 0.67 of 0.2.0's, not to half. These are the stages of a single-group commit, as medians of those runs.
 The probe's stages are not measured: its wait is half of its 8 ms interval, and its three round trips share the rest.
 
 | stage | 0.2.0 at p50 | now | the probe | 0.2.0 at p99 | now |
@@ -94,7 +94,9 @@ So moving the launches off the leader could save 0.4 ms, and was not built. That
 Every comparison above ends within 150 s of a start, while the compilers take 7 to 18% of a host. On the sixth cluster, one unchecked run of each build was measured in minutes 5 to 11, with the compilers under 2%.
 0.2.0 then had 24 / 58 in one group, and this commit path 20 / 45. **So part of the earlier gain was a faster warm-up,** and the steady ratio at p99 was 0.78.
 
-That run switched its interval every 6 s. Cells are over about 75 seconds each, for all commits.
+[Three checked pairs](../docs/performance.md#small-machines-at-the-design-load) in seconds 180 to 220 had ratios of 0.53, 0.93 and 0.85. Stolen time decided each: on the coordinator in the first two pairs, and on the leaders in the third.
+
+The long run switched its interval every 6 s. Cells are over about 75 seconds each, for all commits.
 
 | interval | 8 | **12** | 16 | 20 |
 | --- | --- | --- | --- | --- |

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -41,8 +42,11 @@ final class MembershipBarrier {
                       barrier.completeExceptionally(
                           Problem.fromCode(
                               "UNAVAILABLE",
-                              "group=%d has no quorum from this gateway, which may therefore lack a zone move or a new group"
-                                  .formatted(group)));
+                              "group=%d has no quorum from this gateway, which may therefore lack a zone move or a new group: %s"
+                                  .formatted(
+                                      group,
+                                      Objects.requireNonNullElse(failure.getCause(), failure)
+                                          .getMessage())));
                     }
                   });
     }

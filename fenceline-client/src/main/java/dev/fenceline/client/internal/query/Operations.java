@@ -62,7 +62,8 @@ public final class Operations implements ClusterOperations {
       int group, int replicaIndex, boolean includeDetails, Duration timeout) {
     Principal replica = Principal.ofReplica(group, replicaIndex);
     environment.config().getMember(replica);
-    return dispatcher.startWait(new StatusCall(sessions, replica, includeDetails), timeout);
+    return dispatcher.startWait(
+        new StatusCall(environment, sessions, replica, includeDetails), timeout);
   }
 
   @Override

@@ -6,6 +6,8 @@ import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.PendingRequest;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.runtime.ConnectionFailures;
+import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
@@ -27,9 +29,11 @@ final class StatusCall extends PendingCall<ReplicaStatus> {
       if (isConnected) {
         sendToReplica(replicaIndex);
       } else if (replicaIndex == replica.index()) {
+        var failures = ConnectionFailures.collectFailures(environment, replica.group());
+        String causes = failures.preventsQuorum() ? ": " + failures.formatCauses() : "";
         fail(
             new FencelineException(
-                FencelineException.Code.UNAVAILABLE, "no connection to " + replica));
+                FencelineException.Code.UNAVAILABLE, "no connection to " + replica + causes));
       }
     }
 
@@ -42,12 +46,15 @@ final class StatusCall extends PendingCall<ReplicaStatus> {
     }
   }
 
+  private final Environment environment;
   private final GroupSessions sessions;
   private final Principal replica;
   private final boolean includeDetails;
   private final long id;
 
-  StatusCall(GroupSessions sessions, Principal replica, boolean includeDetails) {
+  StatusCall(
+      Environment environment, GroupSessions sessions, Principal replica, boolean includeDetails) {
+    this.environment = environment;
     this.sessions = sessions;
     this.replica = replica;
     this.includeDetails = includeDetails;
