@@ -271,16 +271,23 @@ record HostList(
   }
 
   /**
-   * Returns the next host after that of {@code shard}: in another site if there is one, and among
-   * the ledger hosts if there are several.
+   * Returns a host with the fewest standbys of earlier shards: in another site than {@code shard}
+   * if there is one, and among the ledger hosts if there are several.
    */
   String placeStandby(Principal shard) {
     List<String> ledgers = ledgerHosts.isEmpty() ? replicaHosts.reversed() : ledgerHosts;
-    String shardHost = ledgers.get(shard.index() % ledgers.size());
-    List<String> candidates =
-        new ArrayList<>(ledgers.size() > 1 ? ledgers : replicaHosts.reversed());
-    Collections.rotate(candidates, -(shard.index() + 1));
-    return selectStandbyHost(shardHost, candidates);
+    Map<String, Integer> standbyCounts = new HashMap<>();
+    for (int index = 0; ; index++) {
+      List<String> candidates =
+          new ArrayList<>(ledgers.size() > 1 ? ledgers : replicaHosts.reversed());
+      Collections.rotate(candidates, -(index + 1));
+      candidates.sort(Comparator.comparing(host -> standbyCounts.getOrDefault(host, 0)));
+      String standbyHost = selectStandbyHost(ledgers.get(index % ledgers.size()), candidates);
+      if (index == shard.index()) {
+        return standbyHost;
+      }
+      standbyCounts.merge(standbyHost, 1, Integer::sum);
+    }
   }
 
   /** Returns the first of {@code candidates} in another site, or else on another host. */

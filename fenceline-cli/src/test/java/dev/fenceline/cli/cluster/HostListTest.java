@@ -1,11 +1,15 @@
 package dev.fenceline.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +17,35 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HostListTest {
+  @ParameterizedTest
+  @CsvSource({"4,5,false", "4,5,true", "2,3,false", "1,6,false"})
+  void givesEachLedgerHostOneStandby(
+      int siteCount, int hostsPerSite, boolean areSitesAlternating, @TempDir Path root)
+      throws IOException {
+    int shardCount = siteCount * hostsPerSite;
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < shardCount; index++) {
+      int site = areSitesAlternating ? index % siteCount : index / hostsPerSite;
+      lines.add("ledger-" + index + " ledger site=s" + site);
+    }
+    IntStream.range(0, 7).forEach(index -> lines.add("replica-" + index + " site=s0"));
+    HostList hosts = HostList.readFile(Files.write(root.resolve("hosts.txt"), lines));
+
+    List<String> standbyHosts =
+        IntStream.range(0, shardCount)
+            .mapToObj(index -> hosts.placeStandby(Principal.ofConsumer(index)))
+            .toList();
+
+    assertThat(standbyHosts).containsExactlyInAnyOrderElementsOf(hosts.ledgerHosts());
+    for (int index = 0; index < shardCount; index++) {
+      assertThat(standbyHosts.get(index)).isNotEqualTo("ledger-" + index);
+      if (siteCount > 1) {
+        assertThat(hosts.getSite(standbyHosts.get(index)))
+            .isNotEqualTo(hosts.getSite("ledger-" + index));
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Column1, host-, may be a header",
