@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class GroupFeeds implements Feed.Listener {
   /** A feed that is paused for this long is closed, and one that is this old yields to another. */
-  private static final Duration TIME_SLICE = Duration.ofSeconds(5);
+  static final Duration TIME_SLICE = Duration.ofSeconds(5);
 
   /** These failures concern one position. Any other ends all watches of the group. */
   private static final Set<DeliveryException.Code> POSITION_FAILURES =

@@ -51,9 +51,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,9 +107,11 @@ class WatchHubTest {
   /** Delivers {@link #blocks} from its start, and waits for more. */
   private final class FakeSubscription implements Subscription {
     final CompletableFuture<Void> termination = new CompletableFuture<>();
+    final long startSequence;
     volatile Position position;
 
     FakeSubscription(Position start) {
+      startSequence = start.getSequence();
       position = start;
     }
 
@@ -180,6 +184,7 @@ class WatchHubTest {
   private final List<Block> blocks = new CopyOnWriteArrayList<>();
   private final List<FakeSubscription> subscriptions = new CopyOnWriteArrayList<>();
   private final List<Socket> sockets = new ArrayList<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
   private HttpServer server;
 
   @BeforeEach
@@ -187,16 +192,18 @@ class WatchHubTest {
     var router = new Router(() -> Tokens.ofDefault("token"), new PrometheusRegistry());
     router.addPublicRoute(
         "/events",
-        request ->
-            hub.openWatch(
-                Cursor.parseCursor(
-                    request.parseQuery().getText("cursor", "start"),
-                    List.of(0),
-                    Map.of(),
-                    _ -> false),
-                new EffectFilter("", null),
-                List::of,
-                _ -> {}));
+        request -> {
+          requestCount.incrementAndGet();
+          return hub.openWatch(
+              Cursor.parseCursor(
+                  request.parseQuery().getText("cursor", "start"),
+                  List.of(0),
+                  Map.of(),
+                  _ -> false),
+              new EffectFilter("", null),
+              List::of,
+              _ -> {});
+        });
     server =
         new HttpServer(
             serverLoop,
@@ -252,7 +259,7 @@ class WatchHubTest {
             .channel();
     reader.writeAndFlush(Unpooled.wrappedBuffer(REQUEST)).sync();
     appendBlocks(1, 1);
-    await().until(() -> hub.getWatchCount() == 1);
+    waitUntil(() -> hub.getWatchCount() == 1);
     for (int count = 1; count < WatchHub.MAX_WATCHES; count++) {
       assertThat(openReader("now").readLine()).startsWith("HTTP/1.1 200");
     }
@@ -272,7 +279,7 @@ class WatchHubTest {
   void servesAReaderBesideAStoppedOneThatLaterGetsEveryEvent() throws IOException {
     BufferedReader stopped = openReader("start");
     BufferedReader current = openReader("start");
-    await().until(() -> hub.getWatchCount() == 2);
+    waitUntil(() -> hub.getWatchCount() == 2);
     appendBlocks(150, 100);
 
     assertEvents(current, 1, 150, 100);
@@ -280,40 +287,57 @@ class WatchHubTest {
     assertEvents(stopped, 1, 150, 100);
     assertThat(subscriptions).hasSizeGreaterThan(1);
 
-    await().until(() -> hub.getFeedCount() == 1);
+    waitUntil(() -> hub.getFeedCount() == 1);
     appendBlocks(1, 1);
     assertEvents(current, 151, 151, 1);
     assertEvents(stopped, 151, 151, 1);
   }
 
   @Test
-  void catchesUpAReaderBesideMoreStoppedOnesThanTheGroupHasFeeds() throws IOException {
+  void catchesUpAReaderBesideMoreStoppedOnesThanTheGroupHasFeeds() throws Exception {
     appendBlocks(400, 50);
     BufferedReader current = openReader("now");
+    // Without the response, the next reader can get the first subscription.
+    assertThat(current.readLine()).startsWith("HTTP/1.1 200");
+    // At this age, only its lead keeps the first feed from being replaced.
+    Thread.sleep(GroupFeeds.TIME_SLICE);
     for (int index = 19; index > 0; index--) {
       assertThat(openReader("0:" + 20 * index).readLine()).startsWith("HTTP/1.1 200");
       assertThat(hub.getFeedCount()).isLessThanOrEqualTo(8);
     }
 
     assertEvents(openReader("start"), 1, 400, 50);
+    assertThat(subscriptions.getFirst().termination).isNotDone();
+
+    // Two feeds are now at the head. Either may get the next block first, and absorb the other.
     appendBlocks(1, 1);
     assertEvents(current, 401, 401, 1);
-    assertThat(subscriptions.getFirst().termination).isNotDone();
+    assertThat(subscriptions)
+        .filteredOn(subscription -> subscription.startSequence >= 400)
+        .containsExactly(subscriptions.getFirst());
   }
 
   @Test
   void resumesManyPositionsFromFewSubscriptions() throws IOException {
     appendBlocks(300, 1);
     Map<Integer, BufferedReader> readers = new TreeMap<>();
-    for (int sequence = 299; sequence >= 0; sequence--) {
-      readers.put(sequence, openReader("0:" + sequence * 7 % 300));
+    // Each tick may open a feed, so none runs until all requests have arrived.
+    var arrival = new CompletableFuture<Void>();
+    hub.getEventLoop().execute(arrival::join);
+    try {
+      for (int sequence = 299; sequence >= 0; sequence--) {
+        readers.put(sequence, openReader("0:" + sequence * 7 % 300));
+        waitUntil(() -> requestCount.get() == readers.size());
+      }
+    } finally {
+      arrival.complete(null);
     }
 
     for (var entry : readers.entrySet()) {
       assertEvents(entry.getValue(), entry.getKey() * 7 % 300 + 1, 300, 1);
     }
     assertThat(subscriptions).hasSizeLessThan(40);
-    await().until(() -> hub.getFeedCount() == 1);
+    waitUntil(() -> hub.getFeedCount() == 1);
   }
 
   @Test
@@ -322,7 +346,11 @@ class WatchHubTest {
 
     sockets.getFirst().close();
 
-    await().until(() -> subscriptions.getFirst().termination.isDone() && hub.getWatchCount() == 0);
+    waitUntil(() -> subscriptions.getFirst().termination.isDone() && hub.getWatchCount() == 0);
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(1)).until(condition);
   }
 
   /** HTTP/1.0 has no chunks. */
