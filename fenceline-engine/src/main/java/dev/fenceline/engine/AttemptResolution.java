@@ -51,7 +51,7 @@ final class AttemptResolution {
     this.sender = sender;
     this.attempt = attempt;
     this.decision = attempt.attempt().getDecision();
-    this.decisionId = DecisionIndex.createDecisionId(attempt);
+    this.decisionId = DecisionIds.createDecisionId(attempt);
     this.fence = Objects.requireNonNull(attempt.findFence(state.group));
   }
 
@@ -117,7 +117,7 @@ final class AttemptResolution {
       return Results.EXPIRED;
     }
     return Long.compareUnsigned(fence.getEpoch(), state.epoch) < 0
-        ? Results.createStaleEpochRelease(state, fence)
+        ? Releases.createStaleEpochRelease(state, fence)
         : null;
   }
 
@@ -143,7 +143,7 @@ final class AttemptResolution {
       state.checkExpiryCap(fence);
       return null;
     } catch (RefusalException exception) {
-      return Results.createInvalidRelease(state, exception);
+      return Releases.createInvalidRelease(state, exception);
     }
   }
 

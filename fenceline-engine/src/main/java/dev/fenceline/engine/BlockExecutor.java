@@ -104,7 +104,7 @@ final class BlockExecutor {
             (sender, attempt) -> resolveAttempt(sender, attempt, List.of()));
   }
 
-  ResultList executeRequests(StateMachine.BlockInput block) {
+  ResultList executeRequests(BlockInput block) {
     List<PendingRequest> requests = new ArrayList<>();
     for (ParsedBatch batch : block.batches()) {
       boolean isPremature = state.rules.isPremature(batch);
@@ -119,7 +119,7 @@ final class BlockExecutor {
     for (ParallelAttempts.Settled settled : verdicts) {
       results.setReply(verdictIndex, Results.encodeVerdict(settled.verdict().toBuilder()));
       results.outboundResults.add(
-          new StateMachine.OutboundResult(
+          new OutboundResult(
               verdictIndex++,
               settled.attempt(),
               /* isVote= */ false,
@@ -165,7 +165,7 @@ final class BlockExecutor {
     state.resources.prepareParts(List.of());
     appendApplied(results);
     if (state.export != null) {
-      state.export.appendChanges();
+      state.export.appendChanges(state.sequence);
     }
     if (!reads.isEmpty()) {
       answerReads(reads, results);
@@ -200,7 +200,7 @@ final class BlockExecutor {
     boolean isVote = kind == Result.KindCase.VOTE;
     if (isVote ? attempt.isParallel() : kind == Result.KindCase.VERDICT) {
       results.outboundResults.add(
-          new StateMachine.OutboundResult(
+          new OutboundResult(
               request.resultIndex,
               attempt,
               isVote,
@@ -238,7 +238,7 @@ final class BlockExecutor {
     for (PendingRequest request : requests) {
       if (request.parsed.getKind() == Request.KindCase.COMMIT) {
         request.decisionId =
-            DecisionIndex.createDecisionId(Objects.requireNonNull(request.parsed.attempt()));
+            DecisionIds.createDecisionId(Objects.requireNonNull(request.parsed.attempt()));
         decisionIds.add(request.decisionId);
       }
     }
@@ -436,7 +436,8 @@ final class BlockExecutor {
         sender.isReplicaOf(state.group), sender, ReasonCode.ACTION_MIGRATE_DECISIONS);
     state.budget.checkRoom(sender);
     if (state.rules.retainsCommitsByLeaseEnd()) {
-      state.budget.addCost(state.decisions.migration.executeStep(state.commitOrder));
+      state.budget.addCost(
+          state.decisions.migration.executeStep(state.commitOrder::mayHavePartlyAppliedCommit));
     }
   }
 

@@ -41,7 +41,7 @@ record BlockedWindows(List<StoredWindow> windows) {
               wasBlocked.keySet().stream())
           .distinct()
           .filter(window -> wasBlocked.getOrDefault(window, true))
-          .filter(window -> VisibleState.isSelected(query, window.getStart(), window.getEnd()))
+          .filter(window -> isSelected(query, window.getStart(), window.getEnd()))
           .sorted(
               Comparator.comparingLong(BlockedWindow::getStart)
                   .thenComparingLong(BlockedWindow::getEnd))
@@ -107,5 +107,9 @@ record BlockedWindows(List<StoredWindow> windows) {
 
   private static BlockedWindow createWindow(long start, long end) {
     return BlockedWindow.newBuilder().setStart(start).setEnd(end).build();
+  }
+
+  static boolean isSelected(ResourceQuery query, long start, long end) {
+    return Math.max(start, query.getFrom()) < Math.min(end, query.getTo());
   }
 }

@@ -80,7 +80,7 @@ final class Claims {
   void restoreClaims(StateReader reader, ResourceTable resources) {
     for (ClaimRow row : rows.loadRows(reader, ClaimRow.parser())) {
       ResolvedPart part = resources.resolveTrustedPart(row.getPart().toByteArray());
-      insertClaim(new Claim(DecisionIndex.createDecisionId(row.getDecision()), part, row));
+      insertClaim(new Claim(DecisionIds.createDecisionId(row.getDecision()), part, row));
     }
   }
 

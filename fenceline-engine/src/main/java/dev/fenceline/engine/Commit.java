@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A winner's part in this group, from its commit until every resource has applied it. */
@@ -87,21 +88,21 @@ final class Commit implements ResidentRows.Source {
         part);
   }
 
-  static Commit restoreCommit(QueuedCommitRow row, ResourceTable resources) {
+  static Commit restoreCommit(QueuedCommitRow row, Function<byte[], ResolvedPart> partResolver) {
     Commit commit =
         new Commit(
             row.getDecision().toByteString(),
-            DecisionIndex.createDecisionId(row.getDecision()),
+            DecisionIds.createDecisionId(row.getDecision()),
             row.getCoordinator(),
             row.getBranchId(),
             row.getCommitTimestamp(),
-            resources.resolveTrustedPart(row.getPart().toByteArray()));
+            partResolver.apply(row.getPart().toByteArray()));
     for (ResolvedEffect effect : commit.part.effects) {
       effect.releasedLeaseEnd = row.getReleasedLeaseEnds(effect.index);
     }
     row.getQueuedEffectIndexesList().forEach(commit.queuedChains::set);
     commit.appliedLocations.addAll(row.getAppliedLocationsList());
-    LeaseOrigins.restoreOrigins(commit.part, row.getLeaseOriginsList().iterator());
+    commit.part.restoreLeaseOrigins(row.getLeaseOriginsList().iterator());
     commit.hasLeaseOrigins = row.getHasLeaseOrigins();
     commit.isHome = row.getIsHome();
     commit.admittedTimestamp = row.getAdmittedTimestamp();

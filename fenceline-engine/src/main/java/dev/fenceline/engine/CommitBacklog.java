@@ -9,7 +9,6 @@ import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.ResourceBacklogRow;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -71,16 +70,6 @@ final class CommitBacklog {
     this.authorizer = authorizer;
   }
 
-  /** Measures the work and the memory of reading a commit. */
-  static long computeByteCount(Commit commit) {
-    Quotas.Cost cost = Quotas.computeCost(commit.part);
-    return Math.max(cost.byteCount(), cost.effectCount() * Quotas.LIMIT_BYTES_PER_EFFECT);
-  }
-
-  static long getTimestamp(RowKey commitKey) {
-    return ByteBuffer.wrap(commitKey.getBytes()).getLong(1 + Long.BYTES);
-  }
-
   void restoreBacklogs() {
     resourceRows.loadRows(reader, ResourceBacklogRow.parser()).forEach(this::attachBacklog);
   }
@@ -130,7 +119,7 @@ final class CommitBacklog {
 
   /** Returns a new object. Its changes count once they pass {@link #updateCommit}. */
   Commit readCommit(RowKey key) {
-    Commit commit = Commit.restoreCommit(readRow(key), resources);
+    Commit commit = Commit.restoreCommit(readRow(key), resources::resolveTrustedPart);
     commit.backlogKey = key;
     return commit;
   }
@@ -141,7 +130,7 @@ final class CommitBacklog {
     Predicate<RowKey> isListed =
         key ->
             KeySpace.getNumber(key.getBytes()) == homeGroup
-                && getTimestamp(key) > afterTimestamp
+                && ResourceBacklog.getTimestamp(key) > afterTimestamp
                 && rows.getRow(key) != null;
     reader.scan(
         createCommitKey(homeGroup, Math.max(0, afterTimestamp)).getBytes(),
@@ -155,7 +144,7 @@ final class CommitBacklog {
     unstoredKeys.values().forEach(added -> added.stream().filter(isListed).forEach(keys::add));
     return keys.stream()
         .distinct()
-        .sorted(Comparator.comparingLong(CommitBacklog::getTimestamp))
+        .sorted(Comparator.comparingLong(ResourceBacklog::getTimestamp))
         .limit(limit)
         .toList();
   }
@@ -229,7 +218,7 @@ final class CommitBacklog {
     RowKey key = createCommitKey(findHomeGroup(commit), commit.timestamp);
     commit.backlogKey = key;
     if (rules.countsBacklogDuplicates()) {
-      duplicateByteCount += (chains.size() - 1) * computeByteCount(commit);
+      duplicateByteCount += (chains.size() - 1) * ResourceBacklog.computeByteCount(commit);
     }
     unstoredKeys.computeIfAbsent(sequence, _ -> new ArrayList<>()).add(key);
     rows.putRow(createDecisionKey(commit.decisionId), key.getBytes());
@@ -251,7 +240,8 @@ final class CommitBacklog {
     long id = backlog.getSums().getId();
     backlog.removeFirst(commit, chain);
     if (commit.queuedChains.cardinality() > 1) {
-      duplicateByteCount = Math.max(0, duplicateByteCount - computeByteCount(commit));
+      duplicateByteCount =
+          Math.max(0, duplicateByteCount - ResourceBacklog.computeByteCount(commit));
     }
     if (backlog.getCommitCount() > 0) {
       resourceRows.putRow(id, backlog);

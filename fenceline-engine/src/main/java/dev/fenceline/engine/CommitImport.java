@@ -71,7 +71,7 @@ final class CommitImport {
     commit.hasLeaseOrigins =
         applied.getLeaseOriginOffsetsCount() == commit.part.listLeaseEffects().size();
     if (commit.hasLeaseOrigins) {
-      LeaseOrigins.restoreOrigins(commit.part, PartCodec.decodeLeaseOrigins(applied).iterator());
+      commit.part.restoreLeaseOrigins(PartCodec.decodeLeaseOrigins(applied).iterator());
     }
     addCommit(commit, writes, remainder);
   }
@@ -169,7 +169,7 @@ final class CommitImport {
     }
     commit.hasLeaseOrigins = true;
     commit.part.effects.forEach(effect -> effect.leaseOrigin = commit.timestamp);
-    LeaseOrigins.restoreOrigins(commit.part, PartCodec.decodeLeaseOrigins(applied).iterator());
+    commit.part.restoreLeaseOrigins(PartCodec.decodeLeaseOrigins(applied).iterator());
     addCommit(commit, writes, remainder);
     return true;
   }
@@ -207,7 +207,7 @@ final class CommitImport {
     try {
       return new Commit(
           applied.getDecision().toByteString(),
-          DecisionIndex.createDecisionId(applied.getDecision()),
+          DecisionIds.createDecisionId(applied.getDecision()),
           NO_COORDINATOR,
           applied.getBranchId(),
           applied.getCommitTimestamp(),

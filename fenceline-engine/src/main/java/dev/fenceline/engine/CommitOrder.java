@@ -67,7 +67,7 @@ final class CommitOrder {
   void restoreCommits(StateReader reader) {
     backlog.restoreBacklogs();
     for (QueuedCommitRow row : rows.loadRows(reader, QueuedCommitRow.parser())) {
-      Commit commit = Commit.restoreCommit(row, resources);
+      Commit commit = Commit.restoreCommit(row, resources::resolveTrustedPart);
       commit.listQueuedChains().forEach(chain -> queueChain(commit, chain));
       trackCommit(commit);
     }
@@ -159,7 +159,7 @@ final class CommitOrder {
     backlog.listBacklogs().forEach(candidate -> addIfApplicable(candidate, applicable));
     for (long byteCount = 0; !applicable.isEmpty() && byteCount < BACKLOG_BYTES_PER_BLOCK; ) {
       Commit commit = backlog.readCommit(applicable.pollFirstEntry().getValue().readCommitKey(0));
-      byteCount += CommitBacklog.computeByteCount(commit);
+      byteCount += ResourceBacklog.computeByteCount(commit);
       for (ResolvedEffect chain : commit.listQueuedChains()) {
         ResourceBacklog queue =
             Objects.requireNonNull(chain.resource.getOrCreateContention().queue.backlog);

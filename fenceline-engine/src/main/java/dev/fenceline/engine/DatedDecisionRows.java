@@ -38,8 +38,7 @@ final class DatedDecisionRows {
 
   /** The row is among the decisions, so that their filter answers most lookups. */
   static RowKey createDeclineKey(ParsedAttempt attempt) {
-    return DecisionIndex.createDecisionId(
-        attempt.getDate(), DECLINE_KEY_PREFIX.concat(attempt.id()));
+    return DecisionIds.createDecisionId(attempt.getDate(), DECLINE_KEY_PREFIX.concat(attempt.id()));
   }
 
   static boolean isDeclineKey(RowKey key) {

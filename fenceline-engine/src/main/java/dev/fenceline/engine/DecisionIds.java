@@ -1,22 +1,45 @@
 package dev.fenceline.engine;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.DecisionKey;
 import java.util.Arrays;
 
 /**
- * Reads the fields of a decision id without parsing it. After the key space and the date, an id has
- * a serialized {@code DecisionKey}: the home, the date unless it is 0, the name, and the flag of a
- * compensation.
+ * Creates decision ids, and reads their fields without parsing them. After the key space and the
+ * date, an id has a serialized {@code DecisionKey}: the home, the date unless it is 0, the name,
+ * and the flag of a compensation.
  */
 final class DecisionIds {
   private static final int HOME_OFFSET = 1 + Long.BYTES;
   private static final byte NAME_KEY_PREFIX = KeySpace.NAMED_DECISION.createKey(0)[0];
 
   private DecisionIds() {}
+
+  /** Returns the key of a valid decision's dated row, which also identifies it in memory. */
+  static RowKey createDecisionId(DecisionKey decision) {
+    return createDecisionId(decision.getDate(), decision.toByteString());
+  }
+
+  static RowKey createDecisionId(ParsedAttempt attempt) {
+    return createDecisionId(attempt.getDate(), attempt.getSerializedDecision());
+  }
+
+  static RowKey createDecisionId(long date, ByteString serializedDecision) {
+    byte[] key = KeySpace.DECISION.createKey(date, serializedDecision.size());
+    serializedDecision.copyTo(key, key.length - serializedDecision.size());
+    return new RowKey(key);
+  }
+
+  static DecisionKey parseDecision(RowKey decisionId) {
+    byte[] key = decisionId.getBytes();
+    return KeySpace.parseRow(
+        DecisionKey.parser(), Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
+  }
 
   static long getDate(RowKey decisionId) {
     return KeySpace.getNumber(decisionId.getBytes());

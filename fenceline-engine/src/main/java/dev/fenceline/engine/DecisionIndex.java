@@ -23,8 +23,8 @@ import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ final class DecisionIndex {
   private final Retention retention;
   private final ExecutionRules rules;
   private final MessageWriter writer = new MessageWriter();
-  private @Nullable ZoneExport export;
+  private @Nullable Consumer<RowKey> outcomeListener;
 
   DecisionIndex(
       ClusterConfig config,
@@ -73,29 +73,9 @@ final class DecisionIndex {
   }
 
   /** Sets the receiver of all further changes of outcomes. */
-  void setExport(@Nullable ZoneExport newExport) {
-    export = newExport;
-  }
-
-  /** Returns the key of a valid decision's dated row, which also identifies it in memory. */
-  static RowKey createDecisionId(DecisionKey decision) {
-    return createDecisionId(decision.getDate(), decision.toByteString());
-  }
-
-  static RowKey createDecisionId(ParsedAttempt attempt) {
-    return createDecisionId(attempt.getDate(), attempt.getSerializedDecision());
-  }
-
-  static RowKey createDecisionId(long date, ByteString serializedDecision) {
-    byte[] key = KeySpace.DECISION.createKey(date, serializedDecision.size());
-    serializedDecision.copyTo(key, key.length - serializedDecision.size());
-    return new RowKey(key);
-  }
-
-  static DecisionKey parseDecision(RowKey decisionId) {
-    byte[] key = decisionId.getBytes();
-    return KeySpace.parseRow(
-        DecisionKey.parser(), Arrays.copyOfRange(key, 1 + Long.BYTES, key.length));
+  /** Sets the callback that receives the id of each decision whose outcome changes. */
+  void setOutcomeListener(@Nullable Consumer<RowKey> listener) {
+    outcomeListener = listener;
   }
 
   static DecisionRow parseRow(ByteString row) {
@@ -130,7 +110,7 @@ final class DecisionIndex {
   /** Returns whether the group has deleted whatever it had recorded of the decision. */
   boolean isPruned(DecisionKey decision) {
     return retention.isPruned(decision.getDate())
-        && findNamedRow(createDecisionId(decision)) == null;
+        && findNamedRow(DecisionIds.createDecisionId(decision)) == null;
   }
 
   /** Returns the lease end for which a commit and its compensation are retained. */
@@ -201,7 +181,7 @@ final class DecisionIndex {
     LongPredicate hasOutcome =
         other -> {
           RowKey id =
-              createDecisionId(
+              DecisionIds.createDecisionId(
                   decision.toBuilder().setIsCompensation(false).setDate(other).build());
           return isDecided(getRow(id))
               && (other >= dateFloor || other == date || findRetentionDate(id) >= dateFloor);
@@ -250,7 +230,7 @@ final class DecisionIndex {
       datedRows.putRow(DatedDecisionRows.createDeclineKey(attempt), UNDECIDED_ROW);
       return;
     }
-    RowKey decisionId = createDecisionId(attempt);
+    RowKey decisionId = DecisionIds.createDecisionId(attempt);
     if (!getRow(decisionId).hasOutcome()) {
       appendFields(decisionId, UNDECIDED_ROW);
     }
@@ -443,8 +423,8 @@ final class DecisionIndex {
   private void indexOutcome(RowKey decisionId) {
     if (!rules.retainsCommitsByLeaseEnd()) {
       datedRows.names.addOutcome(decisionId);
-    } else if (export != null) {
-      export.onOutcomeChanged(decisionId);
+    } else if (outcomeListener != null) {
+      outcomeListener.accept(decisionId);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /**
  * After the switch to rules version 4, moves each earlier commit to {@link NamedDecisionRows} and
@@ -55,12 +56,12 @@ final class DecisionMigration {
   }
 
   /** Must precede each block of rules version 4. */
-  void startBlock(long sequence, long timeMs, CommitOrder commitOrder) {
+  void startBlock(long sequence, long timeMs, BooleanSupplier mayHavePartlyAppliedCommit) {
     if (state.getFirstSequence() == 0) {
       state
           .setFirstSequence(sequence)
           .setFirstTime(timeMs / 1000)
-          .setIsComplete(datedRows.isEmpty() && !commitOrder.mayHavePartlyAppliedCommit());
+          .setIsComplete(datedRows.isEmpty() && !mayHavePartlyAppliedCommit.getAsBoolean());
     }
   }
 
@@ -78,13 +79,11 @@ final class DecisionMigration {
     long date = DecisionIds.getDate(decisionId);
     NamedDecisionRow.Builder row = NamedDecisionRow.newBuilder().setDate(date);
     if (datedRows.hasDate(date)) {
-      DecisionKey.Builder key = DecisionIndex.parseDecision(decisionId).toBuilder();
+      DecisionKey.Builder key = DecisionIds.parseDecision(decisionId).toBuilder();
       row.setDecision(
-              datedRows.getRow(
-                  DecisionIndex.createDecisionId(key.setIsCompensation(false).build())))
+              datedRows.getRow(DecisionIds.createDecisionId(key.setIsCompensation(false).build())))
           .setCompensation(
-              datedRows.getRow(
-                  DecisionIndex.createDecisionId(key.setIsCompensation(true).build())));
+              datedRows.getRow(DecisionIds.createDecisionId(key.setIsCompensation(true).build())));
       DecisionRow decision = DecisionIndex.parseRow(row.getDecision());
       if (DecisionIndex.isCommitted(decision)) {
         row.setLastLeaseEnd(RetentionPolicy.UNKNOWN_LEASE_END);
@@ -118,7 +117,7 @@ final class DecisionMigration {
   }
 
   /** Moves the commits among the next rows, and returns the cost for the {@link BlockBudget}. */
-  long executeStep(CommitOrder commitOrder) {
+  long executeStep(BooleanSupplier mayHavePartlyAppliedCommit) {
     if (isComplete()) {
       return 0;
     }
@@ -135,7 +134,7 @@ final class DecisionMigration {
     }
     state
         .setNextKey(ByteString.copyFrom(page.isEmpty() ? endKey : page.firstKey().getBytes()))
-        .setIsComplete(page.isEmpty() && !commitOrder.mayHavePartlyAppliedCommit());
+        .setIsComplete(page.isEmpty() && !mayHavePartlyAppliedCommit.getAsBoolean());
     return Math.max(blockByteCount, MAX_BLOCK_BYTES_PER_STEP);
   }
 

@@ -57,7 +57,7 @@ final class DecisionNameIndex {
       return;
     }
     long startDate = date - date % intervalSeconds;
-    RowKey key = createKey(startDate, DecisionIndex.parseDecision(decisionId));
+    RowKey key = createKey(startDate, DecisionIds.parseDecision(decisionId));
     BitSet bitmap = readBitmap(key);
     bitmap.set(Math.toIntExact((date - startDate) / granularitySeconds));
     rows.putRow(key, bitmap.toByteArray());

@@ -45,7 +45,7 @@ final class DecisionTransfer {
   }
 
   NamedDecisionRow readRow(DecisionKey decision) {
-    return index.readNamedRow(DecisionIndex.createDecisionId(decision));
+    return index.readNamedRow(DecisionIds.createDecisionId(decision));
   }
 
   /** Lists the rows of earlier rules from {@code fromKey} on, of any zone. */
@@ -62,9 +62,7 @@ final class DecisionTransfer {
                     key,
                     DatedDecisionRows.isDeclineKey(key)
                         ? null
-                        : DecisionIndex.parseDecision(key).toBuilder()
-                            .clearIsCompensation()
-                            .build(),
+                        : DecisionIds.parseDecision(key).toBuilder().clearIsCompensation().build(),
                     null))
         .toList();
   }
@@ -75,7 +73,7 @@ final class DecisionTransfer {
     byte[] endKey = KeySpace.NAMED_DECISION.createEndKey();
     if (!move.selectsAllZones()) {
       DecisionKey home = DecisionKey.newBuilder().setHome(move.selector()).build();
-      firstKey = DecisionIds.createNameKey(DecisionIndex.createDecisionId(home)).getBytes();
+      firstKey = DecisionIds.createNameKey(DecisionIds.createDecisionId(home)).getBytes();
       endKey = Arrays.copyOf(firstKey, firstKey.length + 1);
       endKey[firstKey.length] = (byte) 0xff;
     }
@@ -110,7 +108,7 @@ final class DecisionTransfer {
 
   /** Adds the outcomes to whatever this group has recorded as a participant or an earlier home. */
   void mergeRecord(ZoneDecision record, int moveId, int group) {
-    RowKey decisionId = DecisionIndex.createDecisionId(record.getDecision());
+    RowKey decisionId = DecisionIds.createDecisionId(record.getDecision());
     NamedDecisionRow old = index.readNamedRow(decisionId);
     NamedDecisionRow.Builder row = old.toBuilder();
     if (record.hasOriginal()) {
@@ -145,7 +143,7 @@ final class DecisionTransfer {
       // An earlier deletion may have changed the dates that a primary row lists.
       NamedDecisionRow current = readRow(decision);
       namedRows.putRow(
-          DecisionIndex.createDecisionId(decision),
+          DecisionIds.createDecisionId(decision),
           current.toBuilder()
               .setDecision(cleared.getDecision())
               .setCompensation(cleared.getCompensation())

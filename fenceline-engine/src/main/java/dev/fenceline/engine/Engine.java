@@ -1,8 +1,6 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.StateMachine.Barrier;
-import dev.fenceline.engine.StateMachine.LaunchBarrier;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
@@ -261,7 +259,7 @@ public final class Engine implements StateMachine {
   public boolean isResolvePremature(ParsedAttempt attempt) {
     return state.restores.isSuspended()
         || (attempt.homeGroup() == state.group
-            && state.reservations.findAttempt(DecisionIndex.createDecisionId(attempt), attempt.id())
+            && state.reservations.findAttempt(DecisionIds.createDecisionId(attempt), attempt.id())
                 != null);
   }
 

@@ -81,7 +81,7 @@ final class ForeignResults {
   private void countVotes(List<ForeignVote> votes, List<ParallelAttempts.Settled> verdicts) {
     RowKey[] decisionIds = new RowKey[votes.size()];
     for (int index = 0; index < decisionIds.length; index++) {
-      decisionIds[index] = DecisionIndex.createDecisionId(votes.get(index).vote.getDecision());
+      decisionIds[index] = DecisionIds.createDecisionId(votes.get(index).vote.getDecision());
     }
     prefetcher.prefetchSettlements(decisionIds);
     for (int index = 0; index < decisionIds.length; index++) {

@@ -97,7 +97,7 @@ final class GroupState {
     this.config = config;
     this.group = group;
 
-    EngineRow row = loadEngineRow(reader);
+    EngineRow row = KeySpace.loadEngineRow(reader);
     lastReceipt = row.getLastReceipt();
     rules =
         row.hasLastReceipt()
@@ -156,7 +156,7 @@ final class GroupState {
             ? config
             : MembershipChanges.applyChanges(config, groupConfig.getChangesList()),
         reader,
-        resources);
+        resources::resolveTrustedPart);
     claims.restoreClaims(reader, resources);
     commitOrder.restoreCommits(reader);
     adoptConfiguredRules();
@@ -167,7 +167,7 @@ final class GroupState {
   /** Must follow each change of the configuration, and of the phase of a zone move. */
   void updateZoneMoves() {
     if (export != null) {
-      export.appendChanges();
+      export.appendChanges(sequence);
     }
     ownership.updateShardMap();
     export = null;
@@ -177,11 +177,11 @@ final class GroupState {
           && (row.getIsCancelled() || move.state() == ZoneMove.State.CANCELLED)) {
         zoneMoves.deletePages(move);
       } else if (row.hasExportCursor() && move.state() == ZoneMove.State.OPEN) {
-        export = new ZoneExport(this, move);
+        export = new ZoneExport(group, ownership, resources, decisions.transfer, zoneMoves, move);
       }
     }
-    resources.setExport(export);
-    decisions.setExport(export);
+    resources.setChangeListener(export);
+    decisions.setOutcomeListener(export == null ? null : export::onOutcomeChanged);
   }
 
   /**
@@ -201,14 +201,16 @@ final class GroupState {
         : rules.getUnorderedReadRules();
   }
 
-  void startBlock(StateMachine.BlockInput block) {
+  void startBlock(BlockInput block) {
     rules.advanceVersion(block.rules());
     if (groupConfig == null && block.config() != null) {
       rules.adoptConfig(block.config());
     }
     if (rules.retainsCommitsByLeaseEnd()) {
       decisions.migration.startBlock(
-          block.sequence(), GroupClock.clampTimeMs(block.timeMs()), commitOrder);
+          block.sequence(),
+          GroupClock.clampTimeMs(block.timeMs()),
+          commitOrder::mayHavePartlyAppliedCommit);
     } else if (rules.indexesDecisionNames()) {
       decisions.datedRows.names.startIndex();
     }
@@ -414,12 +416,5 @@ final class GroupState {
     zoneMoves.onCheckpointStored(storedSequence);
     outbox.onCheckpointStored(storedSequence);
     commandReports.rows.onCheckpointStored(storedSequence);
-  }
-
-  static EngineRow loadEngineRow(StateReader reader) {
-    byte[] value = reader.get(KeySpace.ENGINE.createKey(0));
-    return value == null
-        ? EngineRow.getDefaultInstance()
-        : KeySpace.parseRow(EngineRow.parser(), value);
   }
 }

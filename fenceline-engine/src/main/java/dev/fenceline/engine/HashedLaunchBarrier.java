@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator that misreports a hash loses the order of its own branch, as it would by committing
  * without a launch. See journal/launch-barrier.md.
  */
-final class HashedLaunchBarrier implements StateMachine.LaunchBarrier {
+final class HashedLaunchBarrier implements LaunchBarrier {
   /** A longer bucket costs more than decoding the parts. */
   private static final int MAX_BUCKET_LENGTH = 8;
 

@@ -70,7 +70,7 @@ final class HomeRequests {
 
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
-      verdict = EncodedVerdict.fromRelease(Results.createStaleEpochRelease(state, fence));
+      verdict = EncodedVerdict.fromRelease(Releases.createStaleEpochRelease(state, fence));
     } else if (bound != null) {
       verdict = EncodedVerdict.fromRelease(Results.createRivalRelease(state.rules));
     } else if (!state.budget.hasRoom(sender)) {
@@ -96,7 +96,7 @@ final class HomeRequests {
                 ? EncodedVerdict.fromRelease(redirection)
                 : new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
       } catch (RefusalException exception) {
-        verdict = EncodedVerdict.fromRelease(Results.createInvalidRelease(state, exception));
+        verdict = EncodedVerdict.fromRelease(Releases.createInvalidRelease(state, exception));
       }
     }
     if (verdict.isOutcome) {
@@ -114,7 +114,7 @@ final class HomeRequests {
     state.ownership.checkNamedHome(attempt);
     AttemptResolution resolution = new AttemptResolution(state, sender, attempt);
     ReservedAttempt bound =
-        state.reservations.findAttempt(DecisionIndex.createDecisionId(attempt), attempt.id());
+        state.reservations.findAttempt(DecisionIds.createDecisionId(attempt), attempt.id());
     return bound == null
         ? Results.encodeVerdict(resolution.decideVerdict())
         : parallelAttempts.resolveAttempt(sender, bound, votes);
@@ -130,7 +130,7 @@ final class HomeRequests {
       // An abort on the current date would be certified, and leave the repair open.
       throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.REPAIR_DATE_MISSING);
     }
-    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    RowKey decisionId = DecisionIds.createDecisionId(decision);
     DecisionRow row = state.decisions.getRow(decisionId);
     Verdict.Builder verdict = Verdict.newBuilder().setDecision(decision);
     if (state.rules.bindsAbortsToNonce()) {
@@ -229,7 +229,7 @@ final class HomeRequests {
       if (state.rules.followsRecoveryPlans() && RepairIds.isRepair(original)) {
         throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.COMPENSATION_OF_REPAIR);
       }
-      DecisionRow row = state.decisions.getRow(DecisionIndex.createDecisionId(original));
+      DecisionRow row = state.decisions.getRow(DecisionIds.createDecisionId(original));
       if (row.getOutcome().getKind() != OutcomeKind.COMMITTED) {
         throw new RefusalException(ErrorCode.INVALID_ARGUMENT, ReasonCode.ORIGINAL_NOT_COMMITTED);
       }

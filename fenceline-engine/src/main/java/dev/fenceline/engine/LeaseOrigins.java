@@ -9,7 +9,6 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.StoredWindow;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class LeaseOrigins {
     }
     // A part that only expects versions reverses nothing, and just records the compensation.
     if (part.effects.stream().anyMatch(effect -> effect.operation != EffectCursor.EXPECT_VERSION)) {
-      PartRepairs.checkReversible(state, attempt.attempt().getDecision());
+      MissingParts.checkReversible(state, attempt.attempt().getDecision());
     }
     List<Long> origins = listNamedOrigins(state, attempt);
     List<ResolvedEffect> effects = part.listLeaseEffects();
@@ -47,7 +46,7 @@ final class LeaseOrigins {
           origins.size(),
           effects.size());
     }
-    ReservedDecision own = state.reservations.findDecision(DecisionIndex.createDecisionId(attempt));
+    ReservedDecision own = state.reservations.findDecision(DecisionIds.createDecisionId(attempt));
     for (int index = 0; index < effects.size(); index++) {
       ResolvedEffect effect = effects.get(index);
       FailureReason reason = checkOrigin(state, effect, origins.get(index), own);
@@ -92,20 +91,11 @@ final class LeaseOrigins {
     }
     commit.hasLeaseOrigins = true;
     if (attempt.isCompensation()) {
-      restoreOrigins(commit.part, listNamedOrigins(state, attempt).iterator());
+      commit.part.restoreLeaseOrigins(listNamedOrigins(state, attempt).iterator());
     }
     for (ResolvedEffect effect : commit.part.effects) {
       if (effect.leaseOrigin == 0) {
         effect.leaseOrigin = commit.timestamp;
-      }
-    }
-  }
-
-  /** Gives each lease effect the next of {@code origins}, which rules version 1 left empty. */
-  static void restoreOrigins(ResolvedPart part, Iterator<Long> origins) {
-    for (ResolvedEffect effect : part.effects) {
-      if (effect.isLeaseEffect() && origins.hasNext()) {
-        effect.leaseOrigin = origins.next();
       }
     }
   }

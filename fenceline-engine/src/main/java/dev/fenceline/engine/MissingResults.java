@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
@@ -42,7 +43,7 @@ final class MissingResults {
   }
 
   boolean isDecisionMigrationStored() {
-    return GroupState.loadEngineRow(reader).getDecisionMigration().getIsComplete();
+    return KeySpace.loadEngineRow(reader).getDecisionMigration().getIsComplete();
   }
 
   /** Only a snapshot makes a complete history incomplete, and it replaces the engine. */
@@ -71,9 +72,9 @@ final class MissingResults {
   private boolean lacksAppliedEffects(DecisionKey decision, long boundary) {
     if (state.retention.isPruned(decision.getDate())) {
       return decision.getDate()
-          >= GroupState.loadEngineRow(reader).getRetention().getPrunedBeforeDate();
+          >= KeySpace.loadEngineRow(reader).getRetention().getPrunedBeforeDate();
     }
-    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    RowKey decisionId = DecisionIds.createDecisionId(decision);
     // The row of a queued commit does not list its earlier results yet.
     return Stream.concat(
             state.commitOrder.listAppliedLocations(decisionId).stream(),

@@ -1,6 +1,7 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.MissingParts.Repair;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
@@ -24,71 +25,17 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Commits or aborts the repair of a missing part. A repair is a decision whose home is this group,
  * so its outcome makes it happen at most once. See docs/restore-reference.md.
  */
 final class PartRepairs {
-  /** {@code outcome} is unspecified while the repair can still commit. */
-  record Repair(DecisionKey decision, OutcomeKind outcome) {}
 
   private final GroupState state;
 
   PartRepairs(GroupState state) {
     this.state = state;
-  }
-
-  /**
-   * Returns null unless the whole part of {@code original} is missing and has a repair. If a
-   * restore has kept the repair's outcome and lost its effects, returns the repair of that repair.
-   */
-  static @Nullable Repair findRepair(GroupState state, DecisionKey original) {
-
-    DecisionRow row = getRow(state, original);
-    if (!row.hasRepair() || !isPartMissing(state, original)) {
-      return null;
-    }
-    DecisionKey repair = row.getRepair();
-    DecisionRow repairRow = getRow(state, repair);
-    if (!DecisionIndex.isDecided(repairRow)) {
-      return new Repair(repair, OutcomeKind.OUTCOME_KIND_UNSPECIFIED);
-    }
-    // No attempt has a branch id as its id, so a planner's commit under this name counts as an
-    // abort.
-    if (!repairRow.getOutcome().getAttemptId().equals(row.getMissingBranchId())) {
-      return new Repair(repair, OutcomeKind.ABORTED);
-    }
-    return isPartMissing(state, repair)
-        ? findRepair(state, repair)
-        : new Repair(repair, OutcomeKind.COMMITTED);
-  }
-
-  /**
-   * Refuses a part of {@code compensation} whose caller read the original's effects before a
-   * restore lost them.
-   */
-  static void checkReversible(GroupState state, DecisionKey compensation) throws RefusalException {
-    DecisionKey original = compensation.toBuilder().setIsCompensation(false).build();
-    if (state.rules.followsRecoveryPlans() && isPartMissing(state, original)) {
-      Repair repair = findRepair(state, original);
-      RestoreRequests.checkArgument(
-          repair != null && repair.outcome() == OutcomeKind.COMMITTED,
-          ReasonCode.ORIGINAL_EFFECTS_LOST,
-          state.group);
-    }
-  }
-
-  private static boolean isPartMissing(GroupState state, DecisionKey decision) {
-    DecisionRow row = getRow(state, decision);
-    return row.getIsPartMissing()
-        && row.getAppliedLocationsCount() == 0
-        && !state.commitOrder.isQueued(DecisionIndex.createDecisionId(decision));
-  }
-
-  private static DecisionRow getRow(GroupState state, DecisionKey decision) {
-    return state.decisions.getRow(DecisionIndex.createDecisionId(decision));
   }
 
   /** Stores the repair id of a part that is about to be marked. An earlier mark keeps its own. */
@@ -106,7 +53,7 @@ final class PartRepairs {
     }
     RestoreRequests.checkTimestamp(missing.getOutcome().getCommitTimestamp());
     state.clock.observeTimestamp(missing.getOutcome().getCommitTimestamp());
-    RowKey decisionId = DecisionIndex.createDecisionId(missing.getDecision());
+    RowKey decisionId = DecisionIds.createDecisionId(missing.getDecision());
     DecisionRow row = state.decisions.getRow(decisionId);
     if (missing.getMovedSelectorsCount() > 0 && !state.decisions.isPruned(missing.getDecision())) {
       state.decisions.putRow(
@@ -135,7 +82,7 @@ final class PartRepairs {
       RestoreRequests.checkArgument(
           state.retention.acceptsDate(repair.decision().getDate(), repair.decision().getDate()),
           ReasonCode.REPAIR_OUT_OF_RETENTION);
-      ByteString branchId = getRow(state, missing.getDecision()).getMissingBranchId();
+      ByteString branchId = MissingParts.getRow(state, missing.getDecision()).getMissingBranchId();
       Candidate branch = missing.getOutcome().getBranch();
       RestoreRequests.checkArgument(
           branch.getPartsList().contains(Restores.describePart(state.group, missing.getPart()))
@@ -170,7 +117,7 @@ final class PartRepairs {
       // The repair is infeasible here, at least for now.
       throw new RefusalException(ErrorCode.INVALID_ARGUMENT, exception.getReason());
     }
-    RowKey repairId = DecisionIndex.createDecisionId(repair);
+    RowKey repairId = DecisionIds.createDecisionId(repair);
     CandidateVote vote =
         state.admission.assessPart(
             part, repairId, CommitImport.NO_COORDINATOR, CommitImport.OLDEST_AGE);
@@ -218,11 +165,12 @@ final class PartRepairs {
     ByteString abortId = RepairIds.computeAbortId(request.getDecision(), request.getNonce());
     if (repair.outcome() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
       recordOutcome(
-          DecisionIndex.createDecisionId(repair.decision()),
+          DecisionIds.createDecisionId(repair.decision()),
           startOutcome(OutcomeKind.ABORTED).build());
     }
     if (repair.outcome() == OutcomeKind.ABORTED
-        && getRow(state, repair.decision()).getOutcome().getKind() == OutcomeKind.COMMITTED) {
+        && MissingParts.getRow(state, repair.decision()).getOutcome().getKind()
+            == OutcomeKind.COMMITTED) {
       // A planner has used the repair's name. Its commit is no repair, so the reply has no outcome.
       return Results.encodeVerdict(
           Verdict.newBuilder().setDecision(repair.decision()).setAttemptId(abortId));
@@ -238,7 +186,7 @@ final class PartRepairs {
 
   private Repair getRepair(DecisionKey original) throws RefusalException {
     state.authorizer.checkDecision(original);
-    Repair repair = findRepair(state, original);
+    Repair repair = MissingParts.findRepair(state, original);
     if (repair == null) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT, ReasonCode.REPAIR_UNKNOWN, state.group);
@@ -257,6 +205,8 @@ final class PartRepairs {
   }
 
   private Verdict.Builder createVerdict(DecisionKey repair) {
-    return Verdict.newBuilder().setDecision(repair).setOutcome(getRow(state, repair).getOutcome());
+    return Verdict.newBuilder()
+        .setDecision(repair)
+        .setOutcome(MissingParts.getRow(state, repair).getOutcome());
   }
 }

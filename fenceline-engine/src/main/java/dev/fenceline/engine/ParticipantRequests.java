@@ -43,7 +43,7 @@ final class ParticipantRequests {
     state.authorizer.checkAttemptSender(sender, attempt);
     state.ownership.checkNamedHome(attempt);
     DecisionKey decision = attempt.attempt().getDecision();
-    RowKey decisionId = DecisionIndex.createDecisionId(attempt);
+    RowKey decisionId = DecisionIds.createDecisionId(attempt);
     ByteString vote = findVote(attempt, decisionId);
     if (vote != null) {
       return vote;
@@ -77,7 +77,7 @@ final class ParticipantRequests {
   ByteString resolveVote(Principal sender, ParsedAttempt attempt) throws RefusalException {
     checkParticipant(attempt);
     AttemptResolution resolution = new AttemptResolution(state, sender, attempt);
-    ByteString vote = findVote(attempt, DecisionIndex.createDecisionId(attempt));
+    ByteString vote = findVote(attempt, DecisionIds.createDecisionId(attempt));
     return vote != null
         ? vote
         : Results.encodeDeclinedVote(
@@ -140,7 +140,7 @@ final class ParticipantRequests {
     if (fence.getEpoch() != state.epoch) {
       state.staleEpochCount++;
       return Results.encodeDeclinedVote(
-          decision, attempt.id(), Results.createStaleEpochRelease(state, fence));
+          decision, attempt.id(), Releases.createStaleEpochRelease(state, fence));
     }
     if (!state.budget.hasRoom(sender)) {
       return Results.encodeDeclinedVote(decision, attempt.id(), state.budget.createRelease(sender));
@@ -169,7 +169,7 @@ final class ParticipantRequests {
       return Results.encodeVote(vote);
     } catch (RefusalException exception) {
       return Results.encodeDeclinedVote(
-          decision, attempt.id(), Results.createInvalidRelease(state, exception));
+          decision, attempt.id(), Releases.createInvalidRelease(state, exception));
     }
   }
 }

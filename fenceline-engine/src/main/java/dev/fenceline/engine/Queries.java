@@ -53,17 +53,17 @@ final class Queries {
     this.state = state;
   }
 
-  StateMachine.Barrier createBarrier(Principal reader, Query query) throws RefusalException {
+  Barrier createBarrier(Principal reader, Query query) throws RefusalException {
     return switch (query.getKindCase()) {
       case RESOURCE -> {
-        StateMachine.Barrier barrier =
+        Barrier barrier =
             createResourceBarrier(
                 reader, query.getResource().getResource(), query.getResource().getLeaseLimit());
         checkOwner(query);
-        yield query.getIgnoresReservations() ? StateMachine.Barrier.CLEARED : barrier;
+        yield query.getIgnoresReservations() ? Barrier.CLEARED : barrier;
       }
       case HISTORY -> {
-        StateMachine.Barrier barrier =
+        Barrier barrier =
             createResourceBarrier(
                 reader, query.getHistory().getResource(), query.getHistory().getLimit());
         checkOwner(query);
@@ -80,7 +80,7 @@ final class Queries {
         if (!state.rules.followsRecoveryPlans() || !RepairIds.isRepair(query.getAppliedEffects())) {
           state.authorizer.checkReader(reader, query.getAppliedEffects().getHome());
         }
-        RowKey decisionId = DecisionIndex.createDecisionId(query.getAppliedEffects());
+        RowKey decisionId = DecisionIds.createDecisionId(query.getAppliedEffects());
         yield () -> findDecisionBlocker(decisionId);
       }
       case RESOURCE_LIST, GROUP_TIME -> {
@@ -95,7 +95,7 @@ final class Queries {
                     && state.authorizer.hasGrantInGroup(reader)),
             reader,
             ReasonCode.ACTION_COPY_STATE);
-        yield StateMachine.Barrier.CLEARED;
+        yield Barrier.CLEARED;
       }
       case KIND_NOT_SET -> throw createKindRefusal();
     };
@@ -193,19 +193,19 @@ final class Queries {
   }
 
   /** A client may already hold the votes that commit the attempt to which the decision is bound. */
-  private StateMachine.Barrier createOutcomeBarrier(Query query) {
+  private Barrier createOutcomeBarrier(Query query) {
     DecisionKey decision = query.getOutcome();
     ReservedAttempt bound = state.reservations.findBoundAttempt(decision);
     if (bound == null
         || !(query.getIsDateImplicit()
             || decision.equals(bound.attempt().attempt().getDecision()))) {
-      return StateMachine.Barrier.CLEARED;
+      return Barrier.CLEARED;
     }
     long proposal = bound.proposedTimestamp();
     return () ->
         state.reservations.isReserved(proposal)
             ? state.reservations.blockers.awaitSettlement(proposal)
-            : StateMachine.Barrier.NO_BLOCKER;
+            : Barrier.NO_BLOCKER;
   }
 
   private long findDecisionBlocker(RowKey decisionId) {
@@ -216,10 +216,10 @@ final class Queries {
     }
     return state.commitOrder.isQueued(decisionId)
         ? blockers.awaitSettlement(Blockers.ANY_RESERVATION)
-        : StateMachine.Barrier.NO_BLOCKER;
+        : Barrier.NO_BLOCKER;
   }
 
-  private StateMachine.Barrier createResourceBarrier(Principal reader, String name, int limit)
+  private Barrier createResourceBarrier(Principal reader, String name, int limit)
       throws RefusalException {
     if (limit < 0 || limit > Limits.MAX_PAGE_SIZE) {
       throw new RefusalException(
@@ -232,7 +232,7 @@ final class Queries {
       Resource resource = state.resources.getResource(name);
       state.authorizer.checkReader(reader, name);
       return resource.contention == null
-          ? StateMachine.Barrier.CLEARED
+          ? Barrier.CLEARED
           : new ResourceBarrier(
               resource.contention, state.clock.getTimestamp(), state.reservations.blockers);
     } catch (IllegalArgumentException exception) {
@@ -349,7 +349,7 @@ final class Queries {
     if (isDateImplicit) {
       answer.setDate(
           state.decisions.resolveImplicitDate(
-              requested, DecisionIndex.createDecisionId(requested), rules));
+              requested, DecisionIds.createDecisionId(requested), rules));
       decision = requested.toBuilder().setDate(answer.getDate()).build();
     }
     DecisionRow row = readDecision(decision);
@@ -365,7 +365,7 @@ final class Queries {
                 decision.getDate(),
                 state
                     .decisions
-                    .findGuaranteedLeaseEnd(DecisionIndex.createDecisionId(decision))
+                    .findGuaranteedLeaseEnd(DecisionIds.createDecisionId(decision))
                     .orElse(0)));
       }
     } else {
@@ -382,7 +382,7 @@ final class Queries {
   }
 
   private long findRetentionDate(DecisionKey decision) {
-    return state.decisions.findRetentionDate(DecisionIndex.createDecisionId(decision));
+    return state.decisions.findRetentionDate(DecisionIds.createDecisionId(decision));
   }
 
   /** Returns whether the group lacks a row that it would still have if it had a part. */
@@ -401,7 +401,7 @@ final class Queries {
         // one.
         return AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true).build();
       }
-      PartRepairs.Repair repair = PartRepairs.findRepair(state, decision);
+      MissingParts.Repair repair = MissingParts.findRepair(state, decision);
       if (repair != null) {
         return AppliedEffectsAnswer.newBuilder()
             .setIsRemainderMissing(true)
@@ -485,7 +485,7 @@ final class Queries {
     if (state.decisions.isPruned(decision)) {
       throw createPrunedRefusal(decision);
     }
-    return state.decisions.getRow(DecisionIndex.createDecisionId(decision));
+    return state.decisions.getRow(DecisionIds.createDecisionId(decision));
   }
 
   private static RefusalException createPrunedRefusal(DecisionKey decision) {

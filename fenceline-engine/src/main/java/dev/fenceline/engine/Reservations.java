@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts that this group has reserved, and their holds on resources. */
@@ -53,19 +54,20 @@ final class Reservations {
     this.quotas = quotas;
   }
 
-  void restoreReservations(ClusterConfig config, StateReader reader, ResourceTable resources) {
+  void restoreReservations(
+      ClusterConfig config, StateReader reader, Function<byte[], ResolvedPart> partResolver) {
     for (ReservationRow row : rows.loadRows(reader, ReservationRow.parser())) {
       ParsedAttempt attempt = ParsedAttempt.parseAttempt(config, row.getAttempt());
       List<@Nullable ResolvedPart> parts = new ArrayList<>();
       for (ByteString part : row.getPartsList()) {
-        parts.add(part.isEmpty() ? null : resources.resolveTrustedPart(part.toByteArray()));
+        parts.add(part.isEmpty() ? null : partResolver.apply(part.toByteArray()));
       }
       VoteTally tally = new VoteTally(attempt);
       row.getVotesList().forEach(vote -> tally.addVote(vote.getGroup(), vote.getVote()));
       insertReservation(
           new ReservedAttempt(
               attempt,
-              DecisionIndex.createDecisionId(attempt.attempt().getDecision()),
+              DecisionIds.createDecisionId(attempt.attempt().getDecision()),
               row.getProposedTimestamp(),
               row.getReservedAtMs(),
               row.getVote(),

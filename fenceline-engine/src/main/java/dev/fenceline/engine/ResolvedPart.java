@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.protocol.effect.EffectCursor;
+import java.util.Iterator;
 import java.util.List;
 
 /** A valid part whose effects are bound to cached resources. */
@@ -55,6 +56,15 @@ final class ResolvedPart {
 
   List<ResolvedEffect> listLeaseEffects() {
     return effects.stream().filter(ResolvedEffect::isLeaseEffect).toList();
+  }
+
+  /** Gives each lease effect the next of {@code origins}, which rules version 1 left empty. */
+  void restoreLeaseOrigins(Iterator<Long> origins) {
+    for (ResolvedEffect effect : effects) {
+      if (effect.isLeaseEffect() && origins.hasNext()) {
+        effect.leaseOrigin = origins.next();
+      }
+    }
   }
 
   /** Returns whether any of the part's resources has a reservation. */

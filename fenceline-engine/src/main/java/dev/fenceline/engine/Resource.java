@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * so visible.
  */
 final class Resource extends RowCache.Entry {
+  /** The memory of a cached resource with the longest name. */
+  static final int BASE_BYTES = 1024;
+
   final byte[] name;
   final int terminalIndex;
   final ResourceHistory history;
@@ -40,17 +43,21 @@ final class Resource extends RowCache.Entry {
   @Nullable Contention contention;
 
   /** Cached by {@link ZoneOwnership}, once the cluster has a zone move. */
-  ZoneOwnership.@Nullable Placement placement;
+  @Nullable ZonePlacement placement;
 
   /** The last part that {@link PartResolver} saw this resource in, and the effect's position. */
   long lastPartNumber;
 
   int lastEffectIndex;
 
-  private final ResourceTable table;
+  private final Consumer<Resource> evictionListener;
 
-  Resource(ResourceTable table, byte[] name, int terminalIndex, ResourceHistory history) {
-    this.table = table;
+  Resource(
+      Consumer<Resource> evictionListener,
+      byte[] name,
+      int terminalIndex,
+      ResourceHistory history) {
+    this.evictionListener = evictionListener;
     this.name = name;
     this.terminalIndex = terminalIndex;
     this.history = history;
@@ -65,7 +72,7 @@ final class Resource extends RowCache.Entry {
   }
 
   int getByteCount() {
-    return ResourceTable.RESOURCE_BYTES + blockedWindows.getByteCount();
+    return BASE_BYTES + blockedWindows.getByteCount();
   }
 
   /** Returns the version that the resource has once its queued commits are applied. */
@@ -110,7 +117,7 @@ final class Resource extends RowCache.Entry {
     if (!isIdle || contention != null || (calendar != null && calendar.getCachedPageCount() > 0)) {
       return false;
     }
-    table.forgetResource(this);
+    evictionListener.accept(this);
     return true;
   }
 }

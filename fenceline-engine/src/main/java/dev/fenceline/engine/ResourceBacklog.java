@@ -6,6 +6,7 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.protocol.wire.ResourceBacklogRow;
 import dev.fenceline.protocol.wire.ResourceBacklogRowOrBuilder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,16 @@ final class ResourceBacklog implements ResidentRows.Source {
     this.rows = rows;
     this.sums = row.toBuilder();
     updateFirstTimestamp();
+  }
+
+  /** Measures the work and the memory of reading a commit. */
+  static long computeByteCount(Commit commit) {
+    Quotas.Cost cost = Quotas.computeCost(commit.part);
+    return Math.max(cost.byteCount(), cost.effectCount() * Quotas.LIMIT_BYTES_PER_EFFECT);
+  }
+
+  static long getTimestamp(RowKey commitKey) {
+    return ByteBuffer.wrap(commitKey.getBytes()).getLong(1 + Long.BYTES);
   }
 
   ResourceBacklogRowOrBuilder getSums() {
@@ -63,7 +74,7 @@ final class ResourceBacklog implements ResidentRows.Source {
   /** Returns whether more than {@code count} commits are above {@code timestamp}. */
   boolean hasMoreLaterCommits(long timestamp, long count) {
     return count < getCommitCount()
-        && CommitBacklog.getTimestamp(readCommitKey(getCommitCount() - 1 - count)) > timestamp;
+        && getTimestamp(readCommitKey(getCommitCount() - 1 - count)) > timestamp;
   }
 
   /** Restores the timestamp order of the commits from {@code fromOffset} on. */
@@ -72,7 +83,7 @@ final class ResourceBacklog implements ResidentRows.Source {
     for (long offset = fromOffset; offset < getCommitCount(); offset++) {
       keys.add(readCommitKey(offset));
     }
-    keys.sort(Comparator.comparingLong(CommitBacklog::getTimestamp));
+    keys.sort(Comparator.comparingLong(ResourceBacklog::getTimestamp));
     long index = sums.getFirstIndex() + fromOffset;
     for (RowKey key : keys) {
       rows.putRow(createEntryKey(index++), key.getBytes());
@@ -105,15 +116,14 @@ final class ResourceBacklog implements ResidentRows.Source {
   }
 
   private void updateFirstTimestamp() {
-    firstTimestamp =
-        getCommitCount() == 0 ? Long.MAX_VALUE : CommitBacklog.getTimestamp(readCommitKey(0));
+    firstTimestamp = getCommitCount() == 0 ? Long.MAX_VALUE : getTimestamp(readCommitKey(0));
   }
 
   private void addToSums(Commit commit, ResolvedEffect chain, int sign) {
     CommitQueue.QueuedChain queued = CommitQueue.QueuedChain.summarizeChain(commit, chain);
     sums.setBalanceChange(sums.getBalanceChange() + sign * queued.balanceChange())
         .setLeaseEffectCount(sums.getLeaseEffectCount() + (long) sign * queued.leaseEffectCount())
-        .setByteCount(sums.getByteCount() + sign * CommitBacklog.computeByteCount(commit));
+        .setByteCount(sums.getByteCount() + sign * computeByteCount(commit));
   }
 
   private RowKey createEntryKey(long index) {

@@ -1,7 +1,7 @@
 package dev.fenceline.engine;
 
 /** Waits until the entries that a resource had at {@code timestamp} are released or visible. */
-final class ResourceBarrier implements StateMachine.Barrier {
+final class ResourceBarrier implements Barrier {
   private final Contention contention;
   private final long timestamp;
   private final Blockers blockers;

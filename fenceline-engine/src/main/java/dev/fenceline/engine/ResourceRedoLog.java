@@ -164,7 +164,7 @@ final class ResourceRedoLog {
         break;
       }
       ResolvedPart part = resources.resolveTrustedPart(applied.getPart().toByteArray());
-      LeaseOrigins.restoreOrigins(part, PartCodec.decodeLeaseOrigins(applied).iterator());
+      part.restoreLeaseOrigins(PartCodec.decodeLeaseOrigins(applied).iterator());
       appliedParts.add(part);
       for (ResolvedEffect effect : part.effects) {
         if (applied.getVersions(effect.index) > effect.resource.version) {
@@ -181,7 +181,7 @@ final class ResourceRedoLog {
               ? resources.resolveTrustedPart(queuedParts.next().toByteArray())
               : appliedParts.get(commit - 1);
       if (commit == 0) {
-        LeaseOrigins.restoreOrigins(part, queuedOrigins);
+        part.restoreLeaseOrigins(queuedOrigins);
       }
       partByteCount += part.bytes.length;
       resources.commitPart(part);

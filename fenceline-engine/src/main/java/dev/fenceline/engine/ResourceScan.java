@@ -68,7 +68,7 @@ public final class ResourceScan {
     }
   }
 
-  StateMachine.Barrier createBarrier(GroupState state, Principal reader) throws RefusalException {
+  Barrier createBarrier(GroupState state, Principal reader) throws RefusalException {
     if (!state.getUnorderedReadRules().answersScans()) {
       throw new RefusalException(
           ErrorCode.UPGRADE_PENDING, ProtocolVersion.V4.describeRequirement("a snapshot"));

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +38,19 @@ import org.jspecify.annotations.Nullable;
  * crafted hash collisions cost one map lookup each.
  */
 final class ResourceTable {
+  /** Observes the changes of the committed state. */
+  interface ChangeListener {
+    void onEffectCommitted(ResolvedEffect effect);
+
+    void onVersionAdded(Resource resource);
+  }
+
   private static final int PROBE_LENGTH = 4;
   private static final int SLOTS_PER_RESOURCE = 4;
 
-  /** The memory of a cached resource with the longest name, and of a version in a history chunk. */
-  static final int RESOURCE_BYTES = 1024;
-
+  /** The memory of a version in a history chunk. */
   private static final int VERSION_BYTES = 8;
+
   private static final byte[] VOIDED_ROW = {1};
 
   final ResourceListing listing;
@@ -63,7 +70,8 @@ final class ResourceTable {
   private final List<Resource> dirtyResources = new ArrayList<>();
   private final PartResolver resolver;
   private final List<ResolvedPart> preparedParts = new ArrayList<>();
-  private @Nullable ZoneExport export;
+  private final Consumer<Resource> evictionListener = this::forgetResource;
+  private @Nullable ChangeListener changeListener;
   private @Nullable Resource[] slots = new Resource[256];
 
   /** Keeps the compiler from removing the prefetching reads. */
@@ -276,14 +284,14 @@ final class ResourceTable {
       }
     }
     markDirty(resource);
-    if (export != null) {
-      export.onEffectCommitted(effect);
+    if (changeListener != null) {
+      changeListener.onEffectCommitted(effect);
     }
   }
 
   /** Sets the receiver of all further changes. */
-  void setExport(@Nullable ZoneExport newExport) {
-    export = newExport;
+  void setChangeListener(@Nullable ChangeListener listener) {
+    changeListener = listener;
   }
 
   /** The caller inserts a lease at once. */
@@ -354,8 +362,8 @@ final class ResourceTable {
       listing.addName(resource.name);
     }
     resource.version++;
-    if (export != null) {
-      export.onVersionAdded(resource);
+    if (changeListener != null) {
+      changeListener.onVersionAdded(resource);
     }
     return resource.version;
   }
@@ -384,7 +392,7 @@ final class ResourceTable {
   /** Adds every dirty resource, lease page and history chunk to the checkpoint. */
   void flushResources(Checkpoint checkpoint) {
     dirtyResources.forEach(resource -> checkpoint.addChange(resource.captureRow()));
-    checkpoint.addRetainedBytes((long) dirtyResources.size() * RESOURCE_BYTES);
+    checkpoint.addRetainedBytes((long) dirtyResources.size() * Resource.BASE_BYTES);
     dirtyResources.clear();
     listing.onFlushed(checkpoint.getSequence());
     cache.flushChanges(checkpoint);
@@ -398,7 +406,7 @@ final class ResourceTable {
     historyRows.onCheckpointStored(sequence);
   }
 
-  void forgetResource(Resource resource) {
+  private void forgetResource(Resource resource) {
     resources.remove(resource.getName());
     for (int probe = 0; probe < PROBE_LENGTH; probe++) {
       int slot = getSlot(resource.nameHash, probe);
@@ -434,7 +442,7 @@ final class ResourceTable {
   private void markDirty(Resource resource) {
     if (!cache.isDirty(resource)) {
       cache.markDirty(resource);
-      cache.addChangedBytes(RESOURCE_BYTES);
+      cache.addChangedBytes(Resource.BASE_BYTES);
       dirtyResources.add(resource);
     }
   }
@@ -502,7 +510,10 @@ final class ResourceTable {
             : KeySpace.parseRow(ResourceRow.parser(), value);
     Resource resource =
         new Resource(
-            this, nameBytes, terminalIndex, new ResourceHistory(nameBytes, historyRows, row));
+            evictionListener,
+            nameBytes,
+            terminalIndex,
+            new ResourceHistory(nameBytes, historyRows, row));
     resource.version = row.getVersion();
     resource.balance = row.getBalance();
     resource.blockedWindows = BlockedWindows.fromRows(row.getBlockedWindowsList());

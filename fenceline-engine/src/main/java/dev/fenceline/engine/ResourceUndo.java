@@ -91,7 +91,7 @@ final class ResourceUndo {
     if (!earlierLeases.isEmpty()) {
       earlierLeases.values().stream()
           .flatMap(Optional::stream)
-          .filter(lease -> VisibleState.isSelected(query, lease.getStart(), lease.getEnd()))
+          .filter(lease -> BlockedWindows.isSelected(query, lease.getStart(), lease.getEnd()))
           .forEach(leases::add);
       leases.sort(Comparator.comparingLong(LeaseRecord::getStart));
     }

@@ -45,7 +45,7 @@ final class RestoreInspector {
     for (WinnerPart part : inspection.getPartsList()) {
       DecisionKey decision = part.getDecision();
       state.authorizer.checkDecision(decision);
-      RowKey decisionId = DecisionIndex.createDecisionId(decision);
+      RowKey decisionId = DecisionIds.createDecisionId(decision);
       answer.addHasPart(
           settlements.hasWinningReservation(decisionId, part)
               || state.commitOrder.isQueued(decisionId)
@@ -110,7 +110,7 @@ final class RestoreInspector {
   }
 
   private DecisionState.Builder describeDecision(DecisionKey decision) {
-    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    RowKey decisionId = DecisionIds.createDecisionId(decision);
     DecisionRow row = state.decisions.getRow(decisionId);
     DecisionState.Builder description =
         DecisionState.newBuilder().setIsPruned(state.decisions.isPruned(decision));
@@ -127,7 +127,7 @@ final class RestoreInspector {
                   .getAppliedEffects()
                   .getIsRemainderMissing());
     }
-    PartRepairs.Repair repair = PartRepairs.findRepair(state, decision);
+    MissingParts.Repair repair = MissingParts.findRepair(state, decision);
     return repair == null
         ? description
         : description.setRepair(repair.decision()).setRepairOutcome(repair.outcome());
@@ -136,12 +136,12 @@ final class RestoreInspector {
   private boolean needsNoMark(WinnerPart part) {
     DecisionKey decision = part.getDecision();
     return state.decisions.isPruned(decision)
-        || state.decisions.getRow(DecisionIndex.createDecisionId(decision)).getIsPartMissing();
+        || state.decisions.getRow(DecisionIds.createDecisionId(decision)).getIsPartMissing();
   }
 
   private Candidate findBranch(WinnerPart part) {
     ReservedDecision decision =
-        state.reservations.findDecision(DecisionIndex.createDecisionId(part.getDecision()));
+        state.reservations.findDecision(DecisionIds.createDecisionId(part.getDecision()));
     for (ReservedAttempt reserved :
         decision == null ? List.<ReservedAttempt>of() : decision.attempts) {
       int index = reserved.attempt().branchIds().indexOf(part.getBranchId());

@@ -256,7 +256,7 @@ final class RestoreRequests {
   private void limitGuaranteedLeaseEnd(RestoreRequest request, DecisionKey decision) {
     if (request.hasGuaranteedLeaseEnd()) {
       state.decisions.limitGuaranteedLeaseEnd(
-          DecisionIndex.createDecisionId(decision), request.getGuaranteedLeaseEnd());
+          DecisionIds.createDecisionId(decision), request.getGuaranteedLeaseEnd());
     }
   }
 
@@ -267,7 +267,7 @@ final class RestoreRequests {
 
   private void settleAttempt(AttemptSettlement settlement) throws RefusalException {
     state.authorizer.checkDecision(settlement.getDecision());
-    RowKey decisionId = DecisionIndex.createDecisionId(settlement.getDecision());
+    RowKey decisionId = DecisionIds.createDecisionId(settlement.getDecision());
     ReservedAttempt reserved =
         state.reservations.findAttempt(decisionId, settlement.getAttemptId());
     if (reserved == null) {
@@ -318,7 +318,7 @@ final class RestoreRequests {
       // The group refuses this date, so the decision cannot get another outcome.
       return null;
     }
-    RowKey decisionId = DecisionIndex.createDecisionId(decision);
+    RowKey decisionId = DecisionIds.createDecisionId(decision);
     DecisionRow.Builder row = state.decisions.getRow(decisionId).toBuilder();
     if (!DecisionIndex.isDecided(row.build())) {
       row.setOutcome(imported);

@@ -16,7 +16,7 @@ import java.util.List;
  * each result on arrival, while the result is in the processor's cache.
  */
 final class ResultList {
-  final List<StateMachine.OutboundResult> outboundResults = new ArrayList<>();
+  final List<OutboundResult> outboundResults = new ArrayList<>();
   private final int firstAppliedIndex;
   private final List<ByteString> results;
   private byte[] leafHashes;

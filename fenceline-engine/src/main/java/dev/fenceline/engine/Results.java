@@ -3,12 +3,9 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
 import dev.fenceline.protocol.Reason;
-import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.wire.Acknowledged;
 import dev.fenceline.protocol.wire.DecisionKey;
-import dev.fenceline.protocol.wire.ErrorCode;
-import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.RefusedRequest;
@@ -40,31 +37,6 @@ final class Results {
 
   static Release createSettledRelease(ExecutionRules rules) {
     return createRelease(rules, ReleaseReason.CANCELLED, Reason.create(ReasonCode.ATTEMPT_SETTLED));
-  }
-
-  static Release createStaleEpochRelease(GroupState state, GroupFence fence) {
-    return createRelease(
-        state.rules,
-        ReleaseReason.STALE_EPOCH,
-        Reason.create(
-            ReasonCode.FENCE_EPOCH_STALE, fence.getEpoch(), fence.getGroup(), state.epoch));
-  }
-
-  /** Returns the release of an attempt that is invalid, or that a zone move stops. */
-  static Release createInvalidRelease(GroupState state, RefusalException cause) {
-    if (cause.getZoneMoveId() != 0) {
-      ReleaseReason reason =
-          cause.getCode() == ErrorCode.ZONE_MOVED
-              ? ReleaseReason.MOVED_ZONE
-              : ReleaseReason.MOVING_ZONE;
-      return createRelease(state.rules, reason, cause.getReason()).toBuilder()
-          .setZoneMoveId(cause.getZoneMoveId())
-          .build();
-    }
-    Release release = createRelease(state.rules, ReleaseReason.INVALID_ATTEMPT, cause.getReason());
-    return state.groupConfig != null && state.rules.hasMembershipLog()
-        ? release.toBuilder().setGeneration(state.groupConfig.getGeneration()).build()
-        : release;
   }
 
   static Verdict.Builder startVerdict(ParsedAttempt attempt) {

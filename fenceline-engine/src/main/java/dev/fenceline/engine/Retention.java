@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * once every block that could have recorded it is acknowledged, and every participant has finalized
  * it.
  */
-final class Retention {
+public final class Retention {
+  /** A replica's reported time that is behind its wall clock gains 1 ms in this many. */
+  public static final int TIME_CATCH_UP_DIVISOR = 8;
+
   private static final int MARKS_PER_RETENTION = 64;
   private static final int TIME_REPORTS_PER_RETENTION = 64;
   private static final long MIN_SHARD_HOLD_SECONDS = 3600;
@@ -35,7 +38,7 @@ final class Retention {
    * The retention time is at most the retention divided by this behind the confirmed time. That
    * exceeds what the confirmed time can gain on real time within one retention period.
    */
-  private static final int MAX_LAG_DIVISOR = StateMachine.TIME_CATCH_UP_DIVISOR - 1;
+  private static final int MAX_LAG_DIVISOR = TIME_CATCH_UP_DIVISOR - 1;
 
   private static final int MAX_MARK_COUNT = 1024;
   private static final long MIN_FUTURE_SECONDS = 86_400;

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until no commit up to a timestamp can still change the resources of a selection. */
-final class ScanBarrier implements StateMachine.Barrier {
+final class ScanBarrier implements Barrier {
   private final List<Contention> contentions = new ArrayList<>();
   private final Blockers blockers;
   private final long timestamp;

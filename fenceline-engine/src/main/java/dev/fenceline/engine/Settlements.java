@@ -68,7 +68,7 @@ final class Settlements {
           ErrorCode.INVALID_ARGUMENT, ReasonCode.CERTIFICATE_WITHOUT_VERDICT);
     }
     if (receipt.getGroup() != state.group) {
-      RowKey decisionId = DecisionIndex.createDecisionId(verdict.getDecision());
+      RowKey decisionId = DecisionIds.createDecisionId(verdict.getDecision());
       int owner =
           state.rules.limitsTombstonesPerSender() && !sender.isReplicaOf(state.group)
               ? ExpiringRecords.getSenderOwner(sender)
@@ -126,7 +126,7 @@ final class Settlements {
   /** Keeps the current reservations of {@code decision} from committing, but no later attempt. */
   void disableReservations(DecisionKey decision) {
     ReservedDecision reservations =
-        state.reservations.findDecision(DecisionIndex.createDecisionId(decision));
+        state.reservations.findDecision(DecisionIds.createDecisionId(decision));
     if (reservations == null) {
       return;
     }
@@ -140,7 +140,7 @@ final class Settlements {
 
   void markMissingPart(DecisionKey decision) {
     if (!state.decisions.isPruned(decision)) {
-      RowKey decisionId = DecisionIndex.createDecisionId(decision);
+      RowKey decisionId = DecisionIds.createDecisionId(decision);
       state.decisions.putRow(
           decisionId,
           state.decisions.getRow(decisionId).toBuilder()

@@ -1,17 +1,11 @@
 package dev.fenceline.engine;
 
-import com.google.protobuf.ByteString;
-import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.ParsedAttempt;
-import dev.fenceline.protocol.batch.ParsedBatch;
-import dev.fenceline.protocol.crypto.MerkleTree;
 import dev.fenceline.protocol.effect.PartRecords;
 import dev.fenceline.protocol.wire.Answer;
-import dev.fenceline.protocol.wire.BlockResults;
-import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -30,91 +24,6 @@ import org.jspecify.annotations.Nullable;
  * the caller rolls back by creating a new instance on the last checkpoint and executing again.
  */
 public interface StateMachine {
-  /** A replica's reported time that is behind its wall clock gains 1 ms in this many. */
-  int TIME_CATCH_UP_DIVISOR = 8;
-
-  /**
-   * One block's input.
-   *
-   * @param batches with verified signatures
-   * @param parts each batch's {@link ParsedBatch#listRequiredParts}, concatenated, with verified
-   *     digests and otherwise unchecked
-   * @param restartEpoch the restart epoch of the last restore; a new value suspends the group
-   */
-  record BlockInput(
-      long sequence,
-      long epoch,
-      long timeMs,
-      ByteString blockHash,
-      List<ParsedBatch> batches,
-      List<byte[]> parts,
-      @Nullable GroupConfig config,
-      RulesVersion rules,
-      long restartEpoch) {
-    /** Creates the input of a new block that keeps the configuration. */
-    public BlockInput(
-        long sequence,
-        long epoch,
-        long timeMs,
-        ByteString blockHash,
-        List<ParsedBatch> batches,
-        List<byte[]> parts) {
-      this(sequence, epoch, timeMs, blockHash, batches, parts, null, RulesVersion.CURRENT, 0);
-    }
-  }
-
-  /**
-   * One block's output.
-   *
-   * @param results first the reply to each request, in block order, then the verdicts that
-   *     forwarded votes complete, then the applied effects
-   * @param checkpoint present at blocks that every replica selects alike: about once a second of
-   *     block time, and sooner under load. The caller stores it once the block has committed.
-   */
-  record BlockOutput(
-      BlockResults results,
-      MerkleTree tree,
-      int committedDecisionCount,
-      int staleEpochCount,
-      List<OutboundResult> outboundResults,
-      @Nullable Checkpoint checkpoint) {}
-
-  /**
-   * A vote or a verdict that the other groups of {@code attempt} need.
-   *
-   * @param votedWinner the candidate that forwarded votes have committed, or one without parts
-   */
-  record OutboundResult(
-      int resultIndex,
-      ParsedAttempt attempt,
-      boolean isVote,
-      boolean isContended,
-      Candidate votedWinner) {}
-
-  /** The entries that were reserved or queued on some resources at one point. */
-  interface Barrier {
-    long NO_BLOCKER = 0;
-    Barrier CLEARED = () -> NO_BLOCKER;
-
-    /**
-     * Returns {@link #NO_BLOCKER} if all are settled, and for a read also visible. Otherwise the
-     * barrier holds at least until {@link #takeReleasedBlockers} returns the result.
-     */
-    long findBlocker();
-  }
-
-  /** The common barrier of several launches. A hash collision can add a reservation to it. */
-  interface LaunchBarrier extends Barrier {
-    int MAX_LAUNCH_COUNT = Long.SIZE;
-
-    /**
-     * Returns a mask with bit n set if launch n must still wait.
-     *
-     * @param isExact whether to decode the parts of the blocked launches, which rules out
-     *     collisions
-     */
-    long findBlockedLaunches(boolean isExact);
-  }
 
   /**
    * A reservation that awaits its home group's verdict or, in the home group, participants' votes.

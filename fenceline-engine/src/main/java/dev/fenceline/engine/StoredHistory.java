@@ -51,20 +51,18 @@ public final class StoredHistory {
 
   /** Returns the rules of the checkpoint. No later block has earlier ones. */
   public static RulesVersion readRulesVersion(StateReader reader) {
-    return ExecutionRules.restoreRules(GroupState.loadEngineRow(reader).getFormatVersion())
+    return ExecutionRules.restoreRules(KeySpace.loadEngineRow(reader).getFormatVersion())
         .getVersion();
   }
 
   /** Returns the first block that the group has not pruned. */
   public static long readFirstRetainedSequence(StateReader reader) {
-    return GroupState.loadEngineRow(reader).getRetention().getPrunedSequence() + 1;
+    return KeySpace.loadEngineRow(reader).getRetention().getPrunedSequence() + 1;
   }
 
   /** Returns the first block whose results are live state, because a restart reads them. */
   public static long readFirstLiveSequence(StateReader reader) {
-    long[] sequence = {
-      Math.max(1, GroupState.loadEngineRow(reader).getLastReceipt().getSequence())
-    };
+    long[] sequence = {Math.max(1, KeySpace.loadEngineRow(reader).getLastReceipt().getSequence())};
     reader.scan(
         KeySpace.REDO.createKey(0),
         KeySpace.REDO.createKey(Long.MAX_VALUE),
@@ -77,7 +75,7 @@ public final class StoredHistory {
 
   /** Returns the checkpoint's receipt if every later checkpoint indexes its changes, or null. */
   public static @Nullable Receipt readIndexedBase(StateReader reader) {
-    EngineRow row = GroupState.loadEngineRow(reader);
+    EngineRow row = KeySpace.loadEngineRow(reader);
     return row.hasLastReceipt()
             && ExecutionRules.restoreRules(row.getFormatVersion()).indexesChanges()
         ? row.getLastReceipt()

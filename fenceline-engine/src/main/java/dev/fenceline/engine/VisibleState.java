@@ -25,7 +25,8 @@ final class VisibleState {
     for (ResolvedEffect effect : queued.reversed()) {
       if (effect.isAcquire()) {
         leases.remove(effect.first);
-      } else if (effect.isRelease() && isSelected(query, effect.first, effect.releasedLeaseEnd)) {
+      } else if (effect.isRelease()
+          && BlockedWindows.isSelected(query, effect.first, effect.releasedLeaseEnd)) {
         leases.put(
             effect.first, createLease(effect.first, effect.releasedLeaseEnd, effect.getText()));
       }
@@ -88,15 +89,11 @@ final class VisibleState {
     while (calendar != null
         && leases.size() < limit
         && calendar.seekLease(time)
-        && isSelected(query, calendar.getStart(), calendar.getEnd())) {
+        && BlockedWindows.isSelected(query, calendar.getStart(), calendar.getEnd())) {
       time = calendar.getEnd();
       leases.put(calendar.getStart(), createLease(calendar.getStart(), time, calendar.getHolder()));
     }
     return leases;
-  }
-
-  static boolean isSelected(ResourceQuery query, long start, long end) {
-    return Math.max(start, query.getFrom()) < Math.min(end, query.getTo());
   }
 
   static LeaseRecord createLease(long start, long end, String holder) {

@@ -26,11 +26,14 @@ import java.util.Set;
  * Records are absolute and in execution order, so the two may overlap. Between two blocks all of
  * its state is in the move's row.
  */
-final class ZoneExport {
-
+final class ZoneExport implements ResourceTable.ChangeListener {
   private static final int MAX_LEASES_PER_RECORD = 256;
 
-  private final GroupState state;
+  private final int group;
+  private final ZoneOwnership ownership;
+  private final ResourceTable resources;
+  private final DecisionTransfer decisions;
+  private final ZoneMoveRows moveRows;
   private final ZoneMove move;
 
   /** A changed resource is dirty, and so is not evicted before the block's end. */
@@ -38,15 +41,25 @@ final class ZoneExport {
 
   private final Set<DecisionKey> changedDecisions = new LinkedHashSet<>();
 
-  ZoneExport(GroupState state, ZoneMove move) {
-    this.state = state;
+  ZoneExport(
+      int group,
+      ZoneOwnership ownership,
+      ResourceTable resources,
+      DecisionTransfer decisions,
+      ZoneMoveRows moveRows,
+      ZoneMove move) {
+    this.group = group;
+    this.ownership = ownership;
+    this.resources = resources;
+    this.decisions = decisions;
+    this.moveRows = moveRows;
     this.move = move;
   }
 
-  /** Records an effect that has changed the committed state. */
-  void onEffectCommitted(ResolvedEffect effect) {
+  @Override
+  public void onEffectCommitted(ResolvedEffect effect) {
     Resource resource = effect.resource;
-    if (!state.ownership.isLeaving(resource)) {
+    if (!ownership.isLeaving(resource)) {
       return;
     }
     ZoneResource.Builder record = startRecord(resource);
@@ -68,8 +81,9 @@ final class ZoneExport {
     }
   }
 
-  void onVersionAdded(Resource resource) {
-    if (!state.ownership.isLeaving(resource)) {
+  @Override
+  public void onVersionAdded(Resource resource) {
+    if (!ownership.isLeaving(resource)) {
       return;
     }
     startRecord(resource);
@@ -83,28 +97,27 @@ final class ZoneExport {
   }
 
   void onOutcomeChanged(RowKey decisionId) {
-    DecisionKey decision = DecisionIndex.parseDecision(decisionId);
-    if (state.ownership.isLeaving(decision.getHome())) {
+    DecisionKey decision = DecisionIds.parseDecision(decisionId);
+    if (ownership.isLeaving(decision.getHome())) {
       changedDecisions.add(decision.toBuilder().clearIsCompensation().build());
     }
   }
 
   /** Adds the changes so far to the pages. It must end each block. */
-  void appendChanges() {
+  void appendChanges(long sequence) {
     if (changedResources.isEmpty() && changedDecisions.isEmpty()) {
       return;
     }
     changedResources.forEach(this::appendResource);
     changedResources.clear();
-    changedDecisions.forEach(
-        decision -> appendDecision(decision, state.decisions.transfer.readRow(decision)));
+    changedDecisions.forEach(decision -> appendDecision(decision, decisions.readRow(decision)));
     changedDecisions.clear();
-    state.zoneMoves.updateRow(move).setLastChangeSequence(state.sequence);
+    moveRows.updateRow(move).setLastChangeSequence(sequence);
   }
 
   /** Fills the open page from the scan, and closes it unless it is empty. */
   void closeNextPage() {
-    ZoneMoveRow.Builder row = state.zoneMoves.updateRow(move);
+    ZoneMoveRow.Builder row = moveRows.updateRow(move);
     long pageCount = row.getPageCount();
     long byteCount = row.getByteCount() + row.getOpenPage().size();
     row.setExportCursor(new Scan(row.getExportCursor(), pageCount).runStep());
@@ -151,7 +164,7 @@ final class ZoneExport {
   }
 
   private void appendDecision(DecisionKey decision, NamedDecisionRow row) {
-    ZoneDecision record = DecisionTransfer.createRecord(decision, row, state.group);
+    ZoneDecision record = DecisionTransfer.createRecord(decision, row, group);
     if (record != null) {
       appendRecords(ZoneRecords.newBuilder().addDecisions(record));
     }
@@ -159,7 +172,7 @@ final class ZoneExport {
 
   /** Concatenating two protobuf encodings merges their fields. */
   private void appendRecords(ZoneRecords.Builder records) {
-    ZoneMoveRow.Builder row = state.zoneMoves.updateRow(move);
+    ZoneMoveRow.Builder row = moveRows.updateRow(move);
     row.setOpenPage(row.getOpenPage().concat(records.build().toByteString()));
     if (row.getOpenPage().size() >= Limits.ZONE_PAGE_BYTES) {
       closePage(row);
@@ -167,7 +180,7 @@ final class ZoneExport {
   }
 
   private void closePage(ZoneMoveRow.Builder row) {
-    state.zoneMoves.appendPage(move, ByteString.copyFrom(row.getOpenPage().toByteArray()));
+    moveRows.appendPage(move, ByteString.copyFrom(row.getOpenPage().toByteArray()));
     row.clearOpenPage();
   }
 
@@ -176,13 +189,13 @@ final class ZoneExport {
     private final long pageCount;
 
     Scan(ZoneCursor cursor, long pageCount) {
-      super(ZoneExport.this.state, ZoneExport.this.move, cursor);
+      super(ownership, resources, decisions, ZoneExport.this.move, cursor);
       this.pageCount = pageCount;
     }
 
     @Override
     boolean isFull() {
-      return super.isFull() || state.zoneMoves.getRow(move).getPageCount() > pageCount;
+      return super.isFull() || moveRows.getRow(move).getPageCount() > pageCount;
     }
 
     @Override
@@ -204,8 +217,7 @@ final class ZoneExport {
       }
       if (cursor.hasVoidedOrigin()) {
         List<Long> origins =
-            state.resources.listVoidedOrigins(
-                resource, cursor.getVoidedOrigin(), MAX_LEASES_PER_RECORD);
+            resources.listVoidedOrigins(resource, cursor.getVoidedOrigin(), MAX_LEASES_PER_RECORD);
         record.addAllVoidedOrigins(origins);
         if (origins.size() < MAX_LEASES_PER_RECORD) {
           cursor.clearVoidedOrigin();

@@ -127,7 +127,8 @@ final class ZoneImport {
   /** Keeps each resource's version and history, which its readers still need. */
   private final class Deletion extends ZoneWalk {
     Deletion(ZoneCursor cursor) {
-      super(ZoneImport.this.state, ZoneImport.this.move, cursor);
+      super(
+          state.ownership, state.resources, state.decisions.transfer, ZoneImport.this.move, cursor);
     }
 
     @Override

@@ -35,7 +35,7 @@ public final class ZoneKeyRanges {
       if (selectsAllZones || length == home.length) {
         DecisionKey decision =
             DecisionKey.newBuilder().setHome(homePrefix + "x".repeat(length - home.length)).build();
-        byte[] key = DecisionIds.createNameKey(DecisionIndex.createDecisionId(decision)).getBytes();
+        byte[] key = DecisionIds.createNameKey(DecisionIds.createDecisionId(decision)).getBytes();
         ranges.add(createRange(key, key.length - (length - home.length)));
       }
     }

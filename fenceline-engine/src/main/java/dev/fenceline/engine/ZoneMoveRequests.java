@@ -96,7 +96,7 @@ final class ZoneMoveRequests {
       ZoneMoveRequest request, ZoneMove move, ZoneMoveStatus.Builder status)
       throws RefusalException {
     if (state.export != null) {
-      state.export.appendChanges();
+      state.export.appendChanges(state.sequence);
     }
     boolean isOpen = isExportable(move);
     switch (request.getStepCase()) {

@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.engine.ZonePlacement.Role;
 import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
@@ -23,28 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class ZoneOwnership {
   private static final int MAX_CACHED_HOME_COUNT = 4096;
 
-  /** The group's relation to a zone. */
-  enum Role {
-    OWNER,
-    /** It is the owner, and the source of the open move. */
-    SOURCE,
-    /** It is the target of a move that it has yet to activate. */
-    TARGET,
-    FORMER_OWNER,
-    NONE
-  }
-
-  /**
-   * @param move the move that gives the role; for an owner, the one that has brought the zone
-   * @param prunedBeforeDate the zone's outcomes with a lower retention date were never copied
-   */
-  record Placement(int version, Role role, @Nullable ZoneMove move, long prunedBeforeDate) {}
-
   private final int group;
   private final Authorizer authorizer;
   private final GroupClock clock;
   private final ZoneMoveRows rows;
-  private final Map<String, Placement> homePlacements = new HashMap<>();
+  private final Map<String, ZonePlacement> homePlacements = new HashMap<>();
 
   /** Also has the open move, once this group has sealed or activated it. */
   private ShardMap shardMap;
@@ -190,7 +174,7 @@ final class ZoneOwnership {
   }
 
   private void checkHome(String home, boolean isAdmission) throws RefusalException {
-    Placement placement = getPlacement(home);
+    ZonePlacement placement = getPlacement(home);
     if (!isAllowed(placement, isAdmission)) {
       throw createRefusal(
           placement,
@@ -199,14 +183,14 @@ final class ZoneOwnership {
     }
   }
 
-  private boolean isAllowed(Placement placement, boolean isAdmission) {
+  private boolean isAllowed(ZonePlacement placement, boolean isAdmission) {
     return placement.role() == Role.OWNER
         || (placement.role() == Role.SOURCE
             && !(isAdmission && isFrozen(Objects.requireNonNull(placement.move()))));
   }
 
   private static RefusalException createRefusal(
-      Placement placement, String name, Reason unrelated) {
+      ZonePlacement placement, String name, Reason unrelated) {
     ZoneMove move = placement.move();
     if (move == null) {
       return new RefusalException(ErrorCode.INVALID_ARGUMENT, unrelated);
@@ -222,8 +206,8 @@ final class ZoneOwnership {
         code, Reason.create(reason, name, move.source(), move.target()), move.id());
   }
 
-  private Placement getPlacement(Resource resource) {
-    Placement placement = resource.placement;
+  private ZonePlacement getPlacement(Resource resource) {
+    ZonePlacement placement = resource.placement;
     if (placement == null || placement.version() != version) {
       placement = computePlacement(resource.getName());
       resource.placement = placement;
@@ -231,14 +215,14 @@ final class ZoneOwnership {
     return placement;
   }
 
-  private Placement getPlacement(String home) {
+  private ZonePlacement getPlacement(String home) {
     if (homePlacements.size() > MAX_CACHED_HOME_COUNT) {
       homePlacements.clear();
     }
     return homePlacements.computeIfAbsent(home, this::computePlacement);
   }
 
-  private Placement computePlacement(String name) {
+  private ZonePlacement computePlacement(String name) {
     Role role = shardMap.getOriginalGroup(name) == group ? Role.OWNER : Role.NONE;
     ZoneMove cause = null;
     long prunedBeforeDate = 0;
@@ -260,6 +244,6 @@ final class ZoneOwnership {
         cause = move;
       }
     }
-    return new Placement(version, role, cause, prunedBeforeDate);
+    return new ZonePlacement(version, role, cause, prunedBeforeDate);
   }
 }

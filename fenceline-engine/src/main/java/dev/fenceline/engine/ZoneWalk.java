@@ -19,13 +19,22 @@ abstract class ZoneWalk {
   private static final int RESOURCE_COST = 16;
   private static final int DECISION_COST = 4;
 
-  final GroupState state;
+  private final ZoneOwnership ownership;
+  private final ResourceTable resources;
+  private final DecisionTransfer decisions;
   final ZoneMove move;
   final ZoneCursor.Builder cursor;
   private int cost;
 
-  ZoneWalk(GroupState state, ZoneMove move, ZoneCursor cursor) {
-    this.state = state;
+  ZoneWalk(
+      ZoneOwnership ownership,
+      ResourceTable resources,
+      DecisionTransfer decisions,
+      ZoneMove move,
+      ZoneCursor cursor) {
+    this.ownership = ownership;
+    this.resources = resources;
+    this.decisions = decisions;
     this.move = move;
     this.cursor = cursor.toBuilder();
   }
@@ -41,7 +50,7 @@ abstract class ZoneWalk {
   abstract ZoneCursor.Stage getDecisionStage();
 
   boolean isSelected(String name) {
-    return state.ownership.getShardMap().isMovedBy(name, move);
+    return ownership.getShardMap().isMovedBy(name, move);
   }
 
   boolean isFull() {
@@ -58,7 +67,7 @@ abstract class ZoneWalk {
       if (cursor.getStage() != ZoneCursor.Stage.RESOURCES) {
         visitDecisions();
       } else if (isInResource()) {
-        visitResource(state.resources.getResource(cursor.getKey().toStringUtf8()));
+        visitResource(resources.getResource(cursor.getKey().toStringUtf8()));
       } else {
         visitResources();
       }
@@ -72,7 +81,7 @@ abstract class ZoneWalk {
 
   private void visitResources() {
     List<byte[]> names =
-        state.resources.listing.listNames(
+        resources.listing.listNames(
             move.getResourcePrefix().getBytes(StandardCharsets.UTF_8),
             cursor.getKey().toByteArray(),
             NAMES_PER_READ);
@@ -85,7 +94,7 @@ abstract class ZoneWalk {
       addCost(RESOURCE_COST);
       if (isSelected(name)) {
         cursor.setLeaseTime(Long.MIN_VALUE);
-        visitResource(state.resources.getResource(name));
+        visitResource(resources.getResource(name));
       }
       if (isFull() || isInResource()) {
         return;
@@ -98,8 +107,8 @@ abstract class ZoneWalk {
     byte[] fromKey = cursor.getKey().toByteArray();
     List<DecisionTransfer.Entry> entries =
         isDated
-            ? state.decisions.transfer.listDatedRows(fromKey, DECISION_ROWS_PER_READ)
-            : state.decisions.transfer.listNamedRows(move, fromKey, DECISION_ROWS_PER_READ);
+            ? decisions.listDatedRows(fromKey, DECISION_ROWS_PER_READ)
+            : decisions.listNamedRows(move, fromKey, DECISION_ROWS_PER_READ);
     if (entries.isEmpty()) {
       cursor
           .clearKey()
@@ -113,7 +122,7 @@ abstract class ZoneWalk {
           && move.matchesName(decision.getHome())
           && isSelected(decision.getHome())) {
         NamedDecisionRow row = entry.row();
-        visitDecision(decision, row == null ? state.decisions.transfer.readRow(decision) : row);
+        visitDecision(decision, row == null ? decisions.readRow(decision) : row);
       }
       if (isFull()) {
         return;

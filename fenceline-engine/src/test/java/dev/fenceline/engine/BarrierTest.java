@@ -1,11 +1,9 @@
 package dev.fenceline.engine;
 
-import static dev.fenceline.engine.StateMachine.Barrier.NO_BLOCKER;
+import static dev.fenceline.engine.Barrier.NO_BLOCKER;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fenceline.engine.StateMachine.Barrier;
-import dev.fenceline.engine.StateMachine.LaunchBarrier;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.Effect;

@@ -53,7 +53,7 @@ class BlockBudgetTest {
   void releasesASendersExcessForARetryAndStillServesOthers() {
     List<Attempt> remaining =
         Stream.generate(() -> createLocalAttempt(0, createNewResources())).limit(150).toList();
-    int commitCost = EFFECT_COUNT * (BlockBudget.EFFECT_COST + ResourceTable.RESOURCE_BYTES);
+    int commitCost = EFFECT_COUNT * (BlockBudget.EFFECT_COST + Resource.BASE_BYTES);
     int commitsPerBlock = Math.ceilDiv(BlockBudget.LIMIT / 2, commitCost);
     while (!remaining.isEmpty()) {
       List<Reply> replies =

@@ -54,7 +54,7 @@ class CommitBacklogTest {
     for (int count = 0; count < 80; count++) {
       commitLocally(lines);
     }
-    StateMachine.Barrier barrier = createBarrier(ACCOUNT);
+    Barrier barrier = createBarrier(ACCOUNT);
     assertThat(group.readResource(ACCOUNT).getBalance()).isZero();
     assertThat(group.engine.isBacklogDue()).isFalse();
 
@@ -127,7 +127,7 @@ class CommitBacklogTest {
     long commitBytes = (long) lines.length * Quotas.LIMIT_BYTES_PER_EFFECT;
     Attempt blocker = reserveEffects(lines);
     commitLocally(lines);
-    assertThat(GroupState.loadEngineRow(group.store).getBacklogDuplicateByteCount()).isZero();
+    assertThat(KeySpace.loadEngineRow(group.store).getBacklogDuplicateByteCount()).isZero();
     group.rules = RulesVersion.V3;
     commitLocally(lines);
     assertThat(group.engine.estimateDrainBytes())
@@ -137,7 +137,7 @@ class CommitBacklogTest {
     commitLocally(postLine(ACCOUNT, 1));
 
     assertThat(group.engine.estimateDrainBytes()).isZero();
-    assertThat(GroupState.loadEngineRow(group.store).getBacklogDuplicateByteCount()).isZero();
+    assertThat(KeySpace.loadEngineRow(group.store).getBacklogDuplicateByteCount()).isZero();
   }
 
   @Test
@@ -404,12 +404,12 @@ class CommitBacklogTest {
     return attempt;
   }
 
-  private StateMachine.Barrier createBarrier(String resource) {
+  private Barrier createBarrier(String resource) {
     return createBarrier(
         Query.newBuilder().setResource(ResourceQuery.newBuilder().setResource(resource)));
   }
 
-  private StateMachine.Barrier createBarrier(Query.Builder query) {
+  private Barrier createBarrier(Query.Builder query) {
     try {
       return group.engine.createBarrier(Principal.OPERATOR, query.build());
     } catch (RefusalException exception) {

@@ -203,9 +203,9 @@ class ExecutionCostTest {
     List<byte[]> parts =
         group.listPartDigests(batch).stream().map(cluster.partsByDigest::get).toList();
     long sequence = engine.getLastReceipt().getSequence() + 1;
-    StateMachine.BlockOutput output =
+    BlockOutput output =
         engine.executeBlock(
-            new StateMachine.BlockInput(
+            new BlockInput(
                 sequence,
                 group.epoch,
                 ++cluster.timeMs,

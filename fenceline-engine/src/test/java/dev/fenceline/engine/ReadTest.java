@@ -73,8 +73,7 @@ class ReadTest {
             releaseLease(CRANE, 0));
     cluster.finalizeVerdict(1, cluster.commitAttempt(fast, cluster.reserveAttempt(1, fast)));
     Query.Builder appliedQuery = Query.newBuilder().setAppliedEffects(fast.getDecision());
-    StateMachine.Barrier barrier =
-        participant.engine.createBarrier(COORDINATOR, appliedQuery.build());
+    Barrier barrier = participant.engine.createBarrier(COORDINATOR, appliedQuery.build());
 
     assertThat(participant.readResource(BERTH)).isEqualTo(before);
     assertThat(participant.appliedResults.getLast().getVersionsList())
@@ -154,8 +153,8 @@ class ReadTest {
   void clearsBarriersWithoutWaitingForLaterReservations() throws RefusalException {
     Attempt earlier = cluster.createAttempt(acquireLease(BERTH, 0, 10));
     Reply verdict = cluster.commitAttempt(earlier, cluster.reserveAttempt(1, earlier));
-    StateMachine.Barrier read = participant.engine.createBarrier(COORDINATOR, createQuery(BERTH));
-    StateMachine.Barrier launch = participant.createLaunchBarrier(postLine(BERTH, 1));
+    Barrier read = participant.engine.createBarrier(COORDINATOR, createQuery(BERTH));
+    Barrier launch = participant.createLaunchBarrier(postLine(BERTH, 1));
     cluster.reserveAttempt(1, cluster.createAttempt(acquireLease(BERTH, 10, 20)));
 
     assertThat(List.of(read, launch)).noneMatch(TestGroup::isCleared);
@@ -168,7 +167,7 @@ class ReadTest {
   void holdsReadBarrierWhileAwaitedCommitIsQueued() throws RefusalException {
     Attempt earlier = cluster.createAttempt(acquireLease(BERTH, 0, 10));
     Reply vote = cluster.reserveAttempt(1, earlier);
-    StateMachine.Barrier read = participant.engine.createBarrier(COORDINATOR, createQuery(BERTH));
+    Barrier read = participant.engine.createBarrier(COORDINATOR, createQuery(BERTH));
     Attempt later = cluster.createAttempt(acquireLease(BERTH, 10, 20));
     cluster.reserveAttempt(1, later);
     cluster.finalizeVerdict(1, cluster.commitAttempt(earlier, vote));

@@ -60,7 +60,7 @@ class ReceiptPinTest {
 
   private void executeBlock(long sequence, long restartEpoch, List<ParsedBatch> batches) {
     group.engine.executeBlock(
-        new StateMachine.BlockInput(
+        new BlockInput(
             sequence,
             /* epoch= */ restartEpoch,
             ++cluster.timeMs,

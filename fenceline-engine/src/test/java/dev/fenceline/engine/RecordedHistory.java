@@ -32,7 +32,7 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
    * @param stateDigest the SHA-256 of all keys and values; empty unless the block has a checkpoint
    */
   record Block(
-      StateMachine.BlockInput input,
+      BlockInput input,
       List<ByteString> invalidSignatures,
       Receipt receipt,
       ByteString stateDigest) {}
@@ -101,7 +101,7 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
   private static Block readBlock(CodedInputStream input, ClusterConfig config, int group)
       throws IOException {
     return new Block(
-        new StateMachine.BlockInput(
+        new BlockInput(
             input.readInt64(),
             input.readInt64(),
             input.readInt64(),

@@ -67,7 +67,7 @@ class ReleasedCorpusTest {
     for (RecordedHistory.Block block : history.blocks()) {
       long sequence = block.input().sequence();
       keyring.invalidSignatures().addAll(block.invalidSignatures());
-      StateMachine.BlockOutput output = engine.executeBlock(block.input());
+      BlockOutput output = engine.executeBlock(block.input());
       assertThat(engine.getLastReceipt())
           .as(() -> "the receipt of the results " + parseResults(output))
           .isEqualTo(block.receipt());
@@ -86,7 +86,7 @@ class ReleasedCorpusTest {
     }
   }
 
-  private static List<Result> parseResults(StateMachine.BlockOutput output) {
+  private static List<Result> parseResults(BlockOutput output) {
     return output.results().getResultsList().stream()
         .limit(20)
         .map(bytes -> KeySpace.parseRow(Result.parser(), bytes.toByteArray()))

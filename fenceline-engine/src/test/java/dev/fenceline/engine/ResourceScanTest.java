@@ -175,7 +175,7 @@ class ResourceScanTest {
     Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
     ScanQuery.Builder named = createQuery(1, "");
     named.getSelectionBuilder().addResources(REMOTE_BERTH);
-    List<StateMachine.Barrier> barriers =
+    List<Barrier> barriers =
         List.of(
             createBarrier(1, createQuery(1, "T01/z1/b").setTimestamp(0)),
             createBarrier(1, createQuery(1, "T01/")),
@@ -338,8 +338,7 @@ class ResourceScanTest {
         .setResourceLimit(Limits.MAX_SCAN_RESOURCES);
   }
 
-  private StateMachine.Barrier createBarrier(int group, ScanQuery.Builder query)
-      throws RefusalException {
+  private Barrier createBarrier(int group, ScanQuery.Builder query) throws RefusalException {
     return getGroup(group).engine.createScanBarrier(READER, new ResourceScan(query.build()));
   }
 

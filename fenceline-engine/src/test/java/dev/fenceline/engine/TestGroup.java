@@ -89,7 +89,7 @@ final class TestGroup {
   final MemoryStateReader store = new MemoryStateReader();
   final List<Applied> appliedResults = new ArrayList<>();
   final List<BlockResults> blockResults = new ArrayList<>();
-  List<StateMachine.OutboundResult> outboundResults = List.of();
+  List<OutboundResult> outboundResults = List.of();
   long epoch = 1;
   long restartEpoch;
 
@@ -109,8 +109,8 @@ final class TestGroup {
   private final SplittableRandom random;
   private final MemoryStateReader shadowStore = new MemoryStateReader();
   private final ArrayDeque<Checkpoint> shadowCheckpoints = new ArrayDeque<>();
-  private final List<StateMachine.BlockInput> redoLog = new ArrayList<>();
-  private final List<StateMachine.BlockInput> blocks = new ArrayList<>();
+  private final List<BlockInput> redoLog = new ArrayList<>();
+  private final List<BlockInput> blocks = new ArrayList<>();
   private Engine shadow;
 
   TestGroup(TestCluster cluster, int group, SplittableRandom random) {
@@ -160,8 +160,8 @@ final class TestGroup {
             .map(cluster.partsByDigest::get)
             .toList();
     long sequence = engine.getLastReceipt().getSequence() + 1;
-    StateMachine.BlockInput block =
-        new StateMachine.BlockInput(
+    BlockInput block =
+        new BlockInput(
             sequence,
             epoch,
             ++cluster.timeMs + clockSkewMs,
@@ -196,8 +196,8 @@ final class TestGroup {
     return restored;
   }
 
-  private List<Reply> executeInput(StateMachine.BlockInput block) {
-    StateMachine.BlockOutput output = engine.executeBlock(block);
+  private List<Reply> executeInput(BlockInput block) {
+    BlockOutput output = engine.executeBlock(block);
     blocks.add(block);
     blockResults.add(output.results());
     outboundResults = output.outboundResults();
@@ -252,8 +252,8 @@ final class TestGroup {
     return readAnswer(Query.newBuilder().setHistory(query)).getHistory();
   }
 
-  private void executeOnShadow(StateMachine.BlockInput block, StateMachine.BlockOutput expected) {
-    StateMachine.BlockOutput output = shadow.executeBlock(block);
+  private void executeOnShadow(BlockInput block, BlockOutput expected) {
+    BlockOutput output = shadow.executeBlock(block);
     assertThat(output.results()).isEqualTo(expected.results());
     assertThat(output.checkpoint() == null).isEqualTo(expected.checkpoint() == null);
     redoLog.add(block);
@@ -276,7 +276,7 @@ final class TestGroup {
     }
   }
 
-  private List<Reply> createReplies(StateMachine.BlockOutput output) {
+  private List<Reply> createReplies(BlockOutput output) {
     ByteString receipt = output.results().getReceipt();
     CommitProof.Builder proof = CommitProof.newBuilder().addReceipts(receipt);
     for (int index = 0; index < Quorums.QUORUM; index++) {
@@ -310,12 +310,12 @@ final class TestGroup {
     return new Engine(config, group, new CertificateVerifier(config, keyring), reader, 0);
   }
 
-  StateMachine.LaunchBarrier createLaunchBarrier(Effect... effects) {
+  LaunchBarrier createLaunchBarrier(Effect... effects) {
     return engine.createLaunchBarrier(List.of(encodeLaunch(effects)));
   }
 
-  static boolean isCleared(StateMachine.Barrier barrier) {
-    return barrier.findBlocker() == StateMachine.Barrier.NO_BLOCKER;
+  static boolean isCleared(Barrier barrier) {
+    return barrier.findBlocker() == Barrier.NO_BLOCKER;
   }
 
   static PartRecords encodeLaunch(Effect... effects) {

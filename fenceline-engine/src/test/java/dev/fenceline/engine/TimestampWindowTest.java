@@ -40,7 +40,7 @@ class TimestampWindowTest {
             .commitAttempt(attempt, cluster.reserveAttempt(1, attempt))
             .getOutcome()
             .getCommitTimestamp();
-    StateMachine.Barrier barrier = createLaunchBarrier();
+    Barrier barrier = createLaunchBarrier();
     advanceClock(WINDOW_MS - 50);
     assertThat(isCleared(barrier)).isFalse();
     assertThat(isClockAdvanceDue()).isFalse();
@@ -105,7 +105,7 @@ class TimestampWindowTest {
     return participant.engine.isClockAdvanceDue(cluster.timeMs + participant.clockSkewMs);
   }
 
-  private StateMachine.Barrier createLaunchBarrier() {
+  private Barrier createLaunchBarrier() {
     return participant.createLaunchBarrier(postLine(ACCOUNT, 1));
   }
 }

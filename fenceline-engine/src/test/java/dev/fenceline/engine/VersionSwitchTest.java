@@ -47,14 +47,14 @@ class VersionSwitchTest {
     assertThat(engine.getRulesVersion()).isEqualTo(RulesVersion.V3);
 
     executeBlock(changeBatch);
-    assertThat(GroupState.loadEngineRow(store).getFormatVersion()).isEqualTo(5);
+    assertThat(KeySpace.loadEngineRow(store).getFormatVersion()).isEqualTo(5);
     if (restartsWithOldFile) {
       engine = createEngine(oldConfig);
     }
     assertThat(engine.getRulesVersion()).isEqualTo(RulesVersion.V4);
 
     executeBlock();
-    assertThat(GroupState.loadEngineRow(store).getFormatVersion()).isEqualTo(6);
+    assertThat(KeySpace.loadEngineRow(store).getFormatVersion()).isEqualTo(6);
   }
 
   @Test
@@ -94,9 +94,9 @@ class VersionSwitchTest {
   /** Executes a block that has a checkpoint, and returns each result's error code. */
   private List<ErrorCode> executeBlock(ParsedBatch... batches) {
     long sequence = engine.getLastReceipt().getSequence() + 1;
-    StateMachine.BlockOutput output =
+    BlockOutput output =
         engine.executeBlock(
-            new StateMachine.BlockInput(
+            new BlockInput(
                 sequence,
                 0,
                 cluster.timeMs + sequence * 10_000,

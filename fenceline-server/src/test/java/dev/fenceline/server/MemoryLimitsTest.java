@@ -141,7 +141,7 @@ class MemoryLimitsTest {
 
   @Test
   void fitsTheResourcesThatCannotBeEvictedInTheCache() {
-    long resourceBytes = getConstant("engine.ResourceTable.RESOURCE_BYTES");
+    long resourceBytes = getConstant("engine.Resource.BASE_BYTES");
     long changedCount =
         getConstant("engine.ResourceRedoLog.MAX_DIRTY_RESOURCES")
             + blockCost / (resourceBytes + getConstant("engine.BlockBudget.EFFECT_COST"));

@@ -2,8 +2,9 @@ package dev.fenceline.testkit;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.BlockInput;
+import dev.fenceline.engine.BlockOutput;
 import dev.fenceline.engine.Engine;
-import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
@@ -185,10 +186,9 @@ public final class MeasureState {
       parts.add(partsByDigest.get(required.getDigest(index)));
     }
     long sequence = engine.getLastReceipt().getSequence() + 1;
-    var block =
-        new StateMachine.BlockInput(sequence, 1, timeMs, ByteString.EMPTY, List.of(batch), parts);
+    var block = new BlockInput(sequence, 1, timeMs, ByteString.EMPTY, List.of(batch), parts);
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    StateMachine.BlockOutput output = engine.executeBlock(block);
+    BlockOutput output = engine.executeBlock(block);
     executionCpuNanos += THREADS.getCurrentThreadCpuTime() - startCpuNanos;
     commitCount += output.committedDecisionCount();
     if (output.checkpoint() != null) {

@@ -3,8 +3,9 @@ package dev.fenceline.admin.restore;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.BlockInput;
+import dev.fenceline.engine.BlockOutput;
 import dev.fenceline.engine.Engine;
-import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RulesVersion;
@@ -48,7 +49,7 @@ final class EngineGroup {
 
   private final ClusterConfig config;
   private final MemoryStateStore store = new MemoryStateStore(new ManualScheduler());
-  private final List<StateMachine.BlockInput> inputs = new ArrayList<>();
+  private final List<BlockInput> inputs = new ArrayList<>();
   private ClusterConfig knownConfig;
   private long restartEpoch;
 
@@ -97,9 +98,9 @@ final class EngineGroup {
             group,
             Batches.signBatch(new DigestKeyring(sender), group, List.of(request)).batch());
     RequiredParts required = batch.listRequiredParts(epoch);
-    StateMachine.BlockOutput output =
+    BlockOutput output =
         executeInput(
-            new StateMachine.BlockInput(
+            new BlockInput(
                 blocks.size() + 1L,
                 epoch,
                 timeMs,
@@ -153,8 +154,8 @@ final class EngineGroup {
         .map(StreamBlock::parseResult);
   }
 
-  private StateMachine.BlockOutput executeInput(StateMachine.BlockInput input) {
-    StateMachine.BlockOutput output = engine.executeBlock(input);
+  private BlockOutput executeInput(BlockInput input) {
+    BlockOutput output = engine.executeBlock(input);
     inputs.add(input);
     blocks.add(output.results());
     if (output.checkpoint() != null) {

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.wire.EngineRow;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -154,5 +155,10 @@ public enum KeySpace {
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalStateException("a row of the replicated state is corrupt", exception);
     }
+  }
+
+  public static EngineRow loadEngineRow(StateReader reader) {
+    byte[] value = reader.get(ENGINE.createKey(0));
+    return value == null ? EngineRow.getDefaultInstance() : parseRow(EngineRow.parser(), value);
   }
 }

@@ -1,6 +1,6 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.BlockOutput;
 import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class BackgroundExecution {
   /** Work that the first of two threads does, while the second waits for it. */
   private static final class Execution {
-    private final Supplier<StateMachine.BlockOutput> work;
-    private StateMachine.@Nullable BlockOutput output;
+    private final Supplier<BlockOutput> work;
+    private @Nullable BlockOutput output;
     private boolean isStarted;
     volatile boolean isDone;
 
-    Execution(Supplier<StateMachine.BlockOutput> work) {
+    Execution(Supplier<BlockOutput> work) {
       this.work = work;
     }
 
-    synchronized StateMachine.BlockOutput getOutput() {
+    synchronized BlockOutput getOutput() {
       if (!isStarted) {
         isStarted = true;
         // A frame handler that waits can end up here, and must not absorb a failure.
@@ -61,7 +61,7 @@ final class BackgroundExecution {
   }
 
   /** Requires an executor. */
-  void startExecution(Supplier<StateMachine.BlockOutput> work) {
+  void startExecution(Supplier<BlockOutput> work) {
     Execution task = new Execution(work);
     execution = task;
     Objects.requireNonNull(executor)
@@ -77,7 +77,7 @@ final class BackgroundExecution {
   }
 
   /** Returns the output of the started execution once, and otherwise null. */
-  StateMachine.@Nullable BlockOutput awaitOutput() {
+  @Nullable BlockOutput awaitOutput() {
     Execution task = execution;
     execution = null;
     return task == null ? null : task.getOutput();

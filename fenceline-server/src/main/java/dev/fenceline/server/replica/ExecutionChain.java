@@ -2,6 +2,8 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.engine.BlockInput;
+import dev.fenceline.engine.BlockOutput;
 import dev.fenceline.engine.Engine;
 import dev.fenceline.engine.LastAppliedBlock;
 import dev.fenceline.engine.StateMachine;
@@ -55,7 +57,7 @@ final class ExecutionChain {
       BlockSource source,
       List<CommittedBlock.BatchRange> batches,
       List<ResultRoute> routes,
-      StateMachine.BlockOutput output) {}
+      BlockOutput output) {}
 
   /** A committed batch's block and results. */
   record CommittedBatch(CommittedBlock block, CommittedBlock.BatchRange range) {}
@@ -141,7 +143,7 @@ final class ExecutionChain {
   }
 
   private void finishStartedBlock() {
-    StateMachine.BlockOutput output = background.awaitOutput();
+    BlockOutput output = background.awaitOutput();
     if (output != null) {
       engine.reclaimOwnership();
       addTentativeBlock(Objects.requireNonNull(startedBlock), output);
@@ -272,7 +274,7 @@ final class ExecutionChain {
         content.batches().listBatches());
   }
 
-  private void addTentativeBlock(StartedBlock block, StateMachine.BlockOutput output) {
+  private void addTentativeBlock(StartedBlock block, BlockOutput output) {
     List<CommittedBlock.BatchRange> ranges = new ArrayList<>(block.batches.size());
     int resultIndex = 0;
     for (ParsedBatch batch : block.batches) {
@@ -296,7 +298,7 @@ final class ExecutionChain {
     List<CommittedBlock> committed = new ArrayList<>(receipts.size());
     for (int index = 0; index < receipts.size(); index++) {
       TentativeBlock tentative = tentativeBlocks.removeFirst();
-      StateMachine.BlockOutput output = tentative.output();
+      BlockOutput output = tentative.output();
       committedSequence++;
       CommittedBlock block =
           new CommittedBlock(
@@ -398,14 +400,14 @@ final class ExecutionChain {
     }
   }
 
-  private StateMachine.BlockOutput executeAgain(BlockSource source) {
+  private BlockOutput executeAgain(BlockSource source) {
     return runEngine(
         source,
         BlockContent.parseBatches(
             membership.getConfig(), group, BlockContent.parsePayload(source.block().getPayload())));
   }
 
-  private StateMachine.BlockOutput runEngine(BlockSource source, List<ParsedBatch> batches) {
+  private BlockOutput runEngine(BlockSource source, List<ParsedBatch> batches) {
     return engine.executeBlock(createInput(source, batches));
   }
 
@@ -413,10 +415,9 @@ final class ExecutionChain {
     return new Engine(membership.getConfig(), group, verifier, store, hashSeed);
   }
 
-  private static StateMachine.BlockInput createInput(
-      BlockSource source, List<ParsedBatch> batches) {
+  private static BlockInput createInput(BlockSource source, List<ParsedBatch> batches) {
     Block block = source.block();
-    return new StateMachine.BlockInput(
+    return new BlockInput(
         block.getSequence(),
         block.getEpoch(),
         block.getTimeMs(),

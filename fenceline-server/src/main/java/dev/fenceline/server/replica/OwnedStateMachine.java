@@ -1,5 +1,9 @@
 package dev.fenceline.server.replica;
 
+import dev.fenceline.engine.Barrier;
+import dev.fenceline.engine.BlockInput;
+import dev.fenceline.engine.BlockOutput;
+import dev.fenceline.engine.LaunchBarrier;
 import dev.fenceline.engine.ResourceScan;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;

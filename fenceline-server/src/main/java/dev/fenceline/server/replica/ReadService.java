@@ -2,6 +2,7 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
+import dev.fenceline.engine.Barrier;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -125,7 +126,7 @@ final class ReadService {
     }
 
     @Override
-    StateMachine.Barrier createBarrier(StateMachine engine) throws RefusalException {
+    Barrier createBarrier(StateMachine engine) throws RefusalException {
       restoreStatus.checkNotSuspended();
       return engine.createBarrier(connection.getPeer(), request.getQuery());
     }

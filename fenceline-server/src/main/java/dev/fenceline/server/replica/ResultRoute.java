@@ -1,6 +1,7 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.BlockOutput;
+import dev.fenceline.engine.OutboundResult;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedAttempt;
@@ -33,9 +34,9 @@ record ResultRoute(
   private static final int MAX_EXCHANGING_PARTICIPANTS = 4;
 
   /** Lists the routes of a block of {@code group}. */
-  static List<ResultRoute> listRoutes(int group, StateMachine.BlockOutput block) {
+  static List<ResultRoute> listRoutes(int group, BlockOutput block) {
     List<ResultRoute> routes = new ArrayList<>();
-    for (StateMachine.OutboundResult result : block.outboundResults()) {
+    for (OutboundResult result : block.outboundResults()) {
       ParsedAttempt attempt = result.attempt();
       boolean isVote = result.isVote();
       IntArrayList leaders = new IntArrayList();
@@ -68,7 +69,7 @@ record ResultRoute(
    * A group outside the winner may have blocked its own candidates. It then counts no vote, and
    * keeps its claim until the verdict arrives.
    */
-  private static IntList listDerivingGroups(StateMachine.OutboundResult result) {
+  private static IntList listDerivingGroups(OutboundResult result) {
     if (result.votedWinner().getPartsCount() == 0
         || result.isContended()
         || result.attempt().listVotingFences().size() > MAX_EXCHANGING_PARTICIPANTS) {

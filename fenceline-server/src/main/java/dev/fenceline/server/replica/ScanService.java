@@ -1,6 +1,7 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
+import dev.fenceline.engine.Barrier;
 import dev.fenceline.engine.ResourceScan;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
@@ -154,7 +155,7 @@ final class ScanService {
     }
 
     @Override
-    StateMachine.Barrier createBarrier(StateMachine engine) throws RefusalException {
+    Barrier createBarrier(StateMachine engine) throws RefusalException {
       restoreStatus.checkNotSuspended();
       return engine.createScanBarrier(connection.getPeer(), progress);
     }

@@ -1,8 +1,9 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
+import dev.fenceline.engine.Barrier;
+import dev.fenceline.engine.LaunchBarrier;
 import dev.fenceline.engine.StateMachine;
-import dev.fenceline.engine.StateMachine.LaunchBarrier;
 import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
@@ -314,7 +315,7 @@ final class SpeculationService {
     }
 
     @Override
-    StateMachine.Barrier createBarrier(StateMachine engine) {
+    Barrier createBarrier(StateMachine engine) {
       launches.removeIf(Objects::isNull);
       List<PartRecords> records = new ArrayList<>(launches.size());
       for (StoredLaunch launch : launches) {

@@ -1,5 +1,6 @@
 package dev.fenceline.server.replica;
 
+import dev.fenceline.engine.Retention;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.Request;
@@ -37,7 +38,7 @@ final class TimeReporter {
     }
     long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - updatedAtNanos);
     updatedAtNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMs);
-    long advancedMs = steadyTimeMs + elapsedMs + elapsedMs / StateMachine.TIME_CATCH_UP_DIVISOR;
+    long advancedMs = steadyTimeMs + elapsedMs + elapsedMs / Retention.TIME_CATCH_UP_DIVISOR;
     steadyTimeMs = Math.min(wallClockMs, Math.max(advancedMs, engine.getConfirmedTimeMs()));
     measuredTimeMs =
         Math.min(steadyTimeMs, Math.max(measuredTimeMs + elapsedMs, engine.getRetentionTimeMs()));

@@ -2,7 +2,7 @@ package dev.fenceline.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.BlockOutput;
 import dev.fenceline.protocol.runtime.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class BackgroundExecutionTest {
   private static final int MIN_REQUEST_COUNT = 10;
-  private static final StateMachine.BlockOutput OUTPUT =
-      new StateMachine.BlockOutput(null, null, 1, 0, List.of(), null);
+  private static final BlockOutput OUTPUT = new BlockOutput(null, null, 1, 0, List.of(), null);
 
   /** It is not thread-safe, so tests use it only after the second thread has ended. */
   private final ManualScheduler scheduler = new ManualScheduler();
@@ -94,7 +93,7 @@ final class BackgroundExecutionTest {
     background.startExecution(this::executeBlock);
   }
 
-  private StateMachine.BlockOutput executeBlock() {
+  private BlockOutput executeBlock() {
     runCount.incrementAndGet();
     started.release();
     mayFinish.acquireUninterruptibly();

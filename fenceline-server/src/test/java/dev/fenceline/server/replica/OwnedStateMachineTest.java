@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.Barrier;
+import dev.fenceline.engine.BlockInput;
+import dev.fenceline.engine.LaunchBarrier;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -23,14 +26,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class OwnedStateMachineTest {
-  private static final StateMachine.BlockInput BLOCK =
-      new StateMachine.BlockInput(7, 0, 0, ByteString.EMPTY, List.of(), List.of());
+  private static final BlockInput BLOCK =
+      new BlockInput(7, 0, 0, ByteString.EMPTY, List.of(), List.of());
 
   private boolean isOnLoop = true;
   private final OwnedStateMachine engine =
       new OwnedStateMachine(
-          createStub(
-              StateMachine.class, () -> createStub(StateMachine.LaunchBarrier.class, () -> 42L)),
+          createStub(StateMachine.class, () -> createStub(LaunchBarrier.class, () -> 42L)),
           createStub(Scheduler.class, () -> isOnLoop));
 
   /** Every method of the stub returns {@code result}. */
@@ -59,9 +61,8 @@ final class OwnedStateMachineTest {
 
   @Test
   void refusesAnEarlierBarrierUntilOwnershipIsReclaimed() throws RefusalException {
-    StateMachine.LaunchBarrier barrier = engine.createLaunchBarrier(List.of());
-    StateMachine.Barrier read =
-        engine.createBarrier(Principal.OPERATOR, Query.getDefaultInstance());
+    LaunchBarrier barrier = engine.createLaunchBarrier(List.of());
+    Barrier read = engine.createBarrier(Principal.OPERATOR, Query.getDefaultInstance());
     var _ = engine.transferOwnership(BLOCK);
     assertThatThrownBy(barrier::findBlocker).isInstanceOf(IllegalStateException.class);
     assertThatThrownBy(() -> barrier.findBlockedLaunches(true))
