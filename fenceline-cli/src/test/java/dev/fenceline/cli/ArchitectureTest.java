@@ -1,5 +1,6 @@
 package dev.fenceline.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -88,6 +89,12 @@ class ArchitectureTest {
               .mayOnlyAccessLayers(module.getValue().toArray(String[]::new));
     }
     architecture.whereLayer("protocol").mayNotAccessAnyLayer().check(CLASSES);
+  }
+
+  @Test
+  void enginePackagesHaveNoCycles() {
+    JavaClasses engine = CLASSES.that(resideInAPackage("dev.fenceline.engine.."));
+    slices().matching("dev.fenceline.(**)").should().beFreeOfCycles().check(engine);
   }
 
   @Test

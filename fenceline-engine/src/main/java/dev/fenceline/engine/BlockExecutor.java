@@ -1,7 +1,24 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.access.Authorizer;
+import dev.fenceline.engine.access.BlockBudget;
+import dev.fenceline.engine.attempt.ForeignResults;
+import dev.fenceline.engine.attempt.HomeRequests;
+import dev.fenceline.engine.attempt.ParallelAttempts;
+import dev.fenceline.engine.attempt.ParticipantRequests;
+import dev.fenceline.engine.attempt.Settlements;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.OutboundResult;
+import dev.fenceline.engine.block.ResultList;
+import dev.fenceline.engine.block.Results;
+import dev.fenceline.engine.group.GroupState;
+import dev.fenceline.engine.query.Queries;
+import dev.fenceline.engine.restore.PartRepairs;
+import dev.fenceline.engine.restore.RestoreRequests;
+import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.zone.ZoneMoveRequests;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;

@@ -1,7 +1,23 @@
 package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.BlockOutput;
+import dev.fenceline.engine.block.ResultList;
+import dev.fenceline.engine.group.GroupState;
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.HashedLaunchBarrier;
+import dev.fenceline.engine.query.LaunchBarrier;
+import dev.fenceline.engine.query.MissingResults;
+import dev.fenceline.engine.query.Queries;
+import dev.fenceline.engine.query.ResourceScan;
+import dev.fenceline.engine.resource.Feasibility;
+import dev.fenceline.engine.resource.ReservedAttempt;
+import dev.fenceline.engine.resource.ResolvedPart;
+import dev.fenceline.engine.resource.Resource;
+import dev.fenceline.engine.rules.GroupClock;
 import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;

@@ -1,5 +1,10 @@
 package dev.fenceline.engine;
 
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.BlockOutput;
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.LaunchBarrier;
+import dev.fenceline.engine.query.ResourceScan;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;

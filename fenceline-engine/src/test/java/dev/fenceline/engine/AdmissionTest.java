@@ -10,6 +10,7 @@ import static dev.fenceline.protocol.wire.CandidateStatus.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.admission.Admission;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;

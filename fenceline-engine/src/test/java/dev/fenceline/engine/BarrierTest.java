@@ -1,9 +1,11 @@
 package dev.fenceline.engine;
 
-import static dev.fenceline.engine.Barrier.NO_BLOCKER;
 import static dev.fenceline.engine.TestCluster.postLine;
+import static dev.fenceline.engine.query.Barrier.NO_BLOCKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.LaunchBarrier;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.Effect;

@@ -10,6 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.access.BlockBudget;
+import dev.fenceline.engine.admission.Claims;
+import dev.fenceline.engine.resource.Quotas;
+import dev.fenceline.engine.resource.Resource;
 import dev.fenceline.engine.state.ExpiringRecords;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;

@@ -5,6 +5,8 @@ import static dev.fenceline.engine.TestCluster.postLine;
 import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.resource.Quotas;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;

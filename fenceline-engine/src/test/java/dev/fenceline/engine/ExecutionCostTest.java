@@ -9,8 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.BlockOutput;
+import dev.fenceline.engine.group.GroupState;
+import dev.fenceline.engine.resource.Escrow;
+import dev.fenceline.engine.resource.Footprint;
+import dev.fenceline.engine.resource.ResolvedEffect;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.engine.table.ResourceRedoLog;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;

@@ -4,6 +4,7 @@ import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.engine.resource.Holds;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CandidateStatus;

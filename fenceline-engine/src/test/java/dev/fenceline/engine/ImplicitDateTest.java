@@ -4,6 +4,7 @@ import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.decision.DecisionDates;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.Setting;

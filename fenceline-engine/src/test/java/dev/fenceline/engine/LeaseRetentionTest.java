@@ -6,6 +6,8 @@ import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.decision.DecisionMigration;
+import dev.fenceline.engine.decision.NamedDecisionRows;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;

@@ -13,12 +13,12 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A sorted map of rows that checkpoints are written to. */
-final class MemoryStateReader implements StateReader, Checkpoint.Writer {
+public final class MemoryStateReader implements StateReader, Checkpoint.Writer {
   private final NavigableMap<byte[], byte[]> rows =
       new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
   int outboxReadCount;
-  int readCount;
+  public int readCount;
 
   @Override
   public byte[] get(byte[] key) {
@@ -51,7 +51,7 @@ final class MemoryStateReader implements StateReader, Checkpoint.Writer {
     rows.subMap(fromKey, toKey).clear();
   }
 
-  long countRows(KeySpace space) {
+  public long countRows(KeySpace space) {
     return countRows(space.createKey(0)[0]);
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.query.Barrier;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;

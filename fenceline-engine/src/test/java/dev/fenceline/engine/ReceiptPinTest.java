@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.block.BlockInput;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.batch.Batches;

@@ -2,6 +2,7 @@ package dev.fenceline.engine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import dev.fenceline.engine.block.BlockInput;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RulesVersion;

@@ -3,6 +3,8 @@ package dev.fenceline.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.engine.block.BlockOutput;
+import dev.fenceline.engine.rules.ExecutionRules;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;

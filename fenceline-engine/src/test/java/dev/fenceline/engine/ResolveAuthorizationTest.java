@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.engine.attempt.AttemptResolution;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Attempt;

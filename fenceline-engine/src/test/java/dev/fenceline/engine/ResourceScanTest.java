@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.ResourceScan;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.BlockOutput;
+import dev.fenceline.engine.block.OutboundResult;
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.LaunchBarrier;
+import dev.fenceline.engine.query.ResourceScan;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;

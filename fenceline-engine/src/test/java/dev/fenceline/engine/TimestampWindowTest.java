@@ -5,6 +5,7 @@ import static dev.fenceline.engine.TestGroup.isCleared;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.engine.query.Barrier;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.Attempt;

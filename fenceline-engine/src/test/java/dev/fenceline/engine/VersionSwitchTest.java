@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.BlockOutput;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;

@@ -2,9 +2,9 @@ package dev.fenceline.testkit;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
-import dev.fenceline.engine.BlockInput;
-import dev.fenceline.engine.BlockOutput;
 import dev.fenceline.engine.Engine;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.BlockOutput;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;

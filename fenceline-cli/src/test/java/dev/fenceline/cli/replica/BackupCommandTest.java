@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.cli.CommandResult;
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;

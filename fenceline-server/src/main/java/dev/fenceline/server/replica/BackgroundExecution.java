@@ -1,6 +1,6 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.engine.BlockOutput;
+import dev.fenceline.engine.block.BlockOutput;
 import dev.fenceline.protocol.runtime.InputFailures;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;

@@ -2,12 +2,12 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.fenceline.engine.BlockInput;
-import dev.fenceline.engine.BlockOutput;
 import dev.fenceline.engine.Engine;
-import dev.fenceline.engine.LastAppliedBlock;
 import dev.fenceline.engine.StateMachine;
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.BlockOutput;
+import dev.fenceline.engine.block.LastAppliedBlock;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;

@@ -1,11 +1,11 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.engine.Barrier;
-import dev.fenceline.engine.BlockInput;
-import dev.fenceline.engine.BlockOutput;
-import dev.fenceline.engine.LaunchBarrier;
-import dev.fenceline.engine.ResourceScan;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.block.BlockOutput;
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.LaunchBarrier;
+import dev.fenceline.engine.query.ResourceScan;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.RulesVersion;

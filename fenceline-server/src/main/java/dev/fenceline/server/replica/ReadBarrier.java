@@ -1,7 +1,7 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.engine.Barrier;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.query.Barrier;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.SharedCapacity;

@@ -2,8 +2,8 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
-import dev.fenceline.engine.Barrier;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.query.Barrier;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.SharedCapacity;

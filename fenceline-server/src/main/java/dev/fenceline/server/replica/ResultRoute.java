@@ -1,7 +1,7 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.engine.BlockOutput;
-import dev.fenceline.engine.OutboundResult;
+import dev.fenceline.engine.block.BlockOutput;
+import dev.fenceline.engine.block.OutboundResult;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.ParsedAttempt;

@@ -1,9 +1,9 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
-import dev.fenceline.engine.Barrier;
-import dev.fenceline.engine.ResourceScan;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.ResourceScan;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.SharedCapacity;

@@ -1,10 +1,10 @@
 package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
-import dev.fenceline.engine.Barrier;
-import dev.fenceline.engine.LaunchBarrier;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.engine.provisional.ProvisionalStore;
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.LaunchBarrier;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;

@@ -2,7 +2,7 @@ package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
-import dev.fenceline.engine.ZoneKeyRanges;
+import dev.fenceline.engine.export.ZoneKeyRanges;
 import dev.fenceline.engine.provisional.ProvisionalStore;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -164,7 +164,8 @@ final class StatusService {
                     .formatted(missingBlockCount)
                 : "",
             isDiskNearlyFull
-                ? "it refuses new commits, because its free space, less what a backlog needs, is below min_free_disk_bytes"
+                ? "it refuses new commits, because its free space, less what a backlog needs, is"
+                    + " below min_free_disk_bytes"
                 : "")
         .filter(cause -> !cause.isEmpty())
         .collect(Collectors.joining("; "));

@@ -1,7 +1,7 @@
 package dev.fenceline.server.replica;
 
-import dev.fenceline.engine.Retention;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.retention.Retention;
 import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.Request;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.fenceline.server.snapshot;
 
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;

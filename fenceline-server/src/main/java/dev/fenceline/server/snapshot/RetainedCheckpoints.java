@@ -1,6 +1,6 @@
 package dev.fenceline.server.snapshot;
 
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;

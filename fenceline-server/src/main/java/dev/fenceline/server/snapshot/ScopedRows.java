@@ -1,7 +1,7 @@
 package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.engine.state.ChangeIndex;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;

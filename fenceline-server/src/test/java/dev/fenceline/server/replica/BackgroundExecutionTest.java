@@ -2,7 +2,7 @@ package dev.fenceline.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fenceline.engine.BlockOutput;
+import dev.fenceline.engine.block.BlockOutput;
 import dev.fenceline.protocol.runtime.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;

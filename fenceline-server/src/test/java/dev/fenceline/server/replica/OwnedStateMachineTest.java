@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.Barrier;
-import dev.fenceline.engine.BlockInput;
-import dev.fenceline.engine.LaunchBarrier;
 import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.query.Barrier;
+import dev.fenceline.engine.query.LaunchBarrier;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.runtime.Scheduler;

@@ -4,7 +4,7 @@ import static dev.fenceline.server.snapshot.SnapshotGroup.SECOND_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.wire.SnapshotChunk;

@@ -1,7 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.server.storage.MemoryStateStore;

@@ -7,7 +7,7 @@ import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.ErrorCode;

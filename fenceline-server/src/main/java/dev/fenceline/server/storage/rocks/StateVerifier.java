@@ -1,6 +1,6 @@
 package dev.fenceline.server.storage.rocks;
 
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.fenceline.testkit.simulation.invariant;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.engine.StoredHistory;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -122,7 +122,8 @@ public final class Monitor {
       violations.check(
           version >= minimumVersion,
           Invariant.REAL_TIME_ORDER,
-          "%s answered version=%d of %s after its commit vote for sequence=%d, which has version=%d",
+          "%s answered version=%d of %s after its commit vote for sequence=%d, which has"
+              + " version=%d",
           replica,
           version,
           resource,
@@ -212,7 +213,8 @@ public final class Monitor {
             && position < chain.size()
             && chain.get((int) position).getResultsList().equals(block.results()),
         Invariant.VISIBILITY,
-        "after sequence=%d of group=%d, %s received sequence=%d, which is not the next committed block",
+        "after sequence=%d of group=%d, %s received sequence=%d, which is not the next committed"
+            + " block",
         position,
         receipt.getGroup(),
         consumer,

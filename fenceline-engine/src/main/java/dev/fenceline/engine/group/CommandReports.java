@@ -1,0 +1,157 @@
+package dev.fenceline.engine.group;
+
+import dev.fenceline.engine.access.BlockBudget;
+import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.CommandCursors;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.CommandReport;
+import dev.fenceline.protocol.wire.CommandReportOrBuilder;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.FailoverState;
+import dev.fenceline.protocol.wire.ReasonCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps what consumers report about commands, for as long as the blocks of their commits. */
+public final class CommandReports {
+  private static final int BRANCH_PREFIX_BYTES = 16;
+  private static final Set<CommandState> REPORTABLE_STATES =
+      Set.of(
+          CommandState.COMMAND_EXECUTED,
+          CommandState.COMMAND_REFUSED,
+          CommandState.COMMAND_FAILED,
+          CommandState.COMMAND_UNKNOWN);
+
+  final WriteBuffer rows;
+  private final GroupState group;
+
+  CommandReports(GroupState group, WriteBuffer rows) {
+    this.group = group;
+    this.rows = rows;
+  }
+
+  static void checkReports(List<CommandReport> reports) throws RefusalException {
+    for (int index = 0; index < reports.size(); index++) {
+      CommandReport report = reports.get(index);
+      if (report.getBranchId().size() < BRANCH_PREFIX_BYTES
+          || report.getCommitTimestamp() <= 0
+          || Integer.compareUnsigned(report.getEffectIndex(), Short.MAX_VALUE) > 0
+          || !REPORTABLE_STATES.contains(report.getState())) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT, ReasonCode.COMMAND_REPORT_INVALID, index);
+      }
+    }
+  }
+
+  /**
+   * The first definite report stays. One for a timestamp that no retained commit has is ignored.
+   */
+  void addReport(Principal sender, CommandReport report) {
+    group.budget.addCost(BlockBudget.PAGE_COST);
+    if (isExpired(report) || report.getCommitTimestamp() > group.clock.getTimestamp()) {
+      return;
+    }
+    CommandReport stored = findRow(report);
+    if (stored == null
+        || (stored.getState() == CommandState.COMMAND_UNKNOWN
+            && report.getState() != CommandState.COMMAND_UNKNOWN)) {
+      rows.putRow(
+          createKey(report),
+          CommandReport.newBuilder()
+              .setState(report.getState())
+              .setResult(report.getResult())
+              .setConsumer(sender.index())
+              .build()
+              .toByteArray());
+    }
+  }
+
+  /**
+   * Lists the commands on {@code resource} that an application consumer answers for.
+   *
+   * @param sequence the block that applied them, or 0 if a restore has reinstated them
+   */
+  public List<CommandReport> listReports(Applied applied, String resource, long sequence) {
+    List<FailoverState> applications = group.sharedConsumers.listApplications();
+    List<CommandReport> reports = new ArrayList<>();
+    for (var cursor = new EffectCursor(applied.getPart().toByteArray()); cursor.advance(); ) {
+      if (cursor.getOperation() != EffectCursor.EXTERNAL_COMMAND
+          || applied.getVersions(cursor.getIndex()) == 0
+          || !cursor.getResource().equals(resource)) {
+        continue;
+      }
+      CommandReport.Builder report =
+          CommandReport.newBuilder()
+              .setCommitTimestamp(applied.getCommitTimestamp())
+              .setBranchId(applied.getBranchId())
+              .setEffectIndex(cursor.getIndex())
+              .setCommand(cursor.getText());
+      CommandReport stored = isExpired(report) ? null : findRow(report);
+      if (stored != null) {
+        reports.add(report.mergeFrom(stored).build());
+      } else if (!applications.isEmpty()) {
+        inferState(report, sequence, applications)
+            .ifPresent(state -> reports.add(report.setState(state).build()));
+      }
+    }
+    return reports;
+  }
+
+  /** Returns nothing if every application has passed the command without a report. */
+  private Optional<CommandState> inferState(
+      CommandReportOrBuilder command, long sequence, List<FailoverState> applications) {
+    if (isExpired(command)) {
+      return Optional.of(CommandState.COMMAND_EXPIRED);
+    }
+    long blockEnd = CommandCursors.createBlockEnd(sequence);
+    boolean isPassed =
+        sequence > 0
+            && applications.stream().allMatch(state -> state.getFinishedCursor() >= blockEnd);
+    if (sequence == 0
+        || command.getCommitTimestamp() <= group.sharedConsumers.getMaxRestoredTimestamp()) {
+      // Its report may have been in the lost history.
+      return Optional.of(CommandState.COMMAND_UNKNOWN);
+    }
+    return isPassed ? Optional.empty() : Optional.of(CommandState.COMMAND_PENDING);
+  }
+
+  /** Deletes the reports that have expired since {@code previousTimestamp} was the limit. */
+  void pruneRows(Checkpoint checkpoint, long previousTimestamp) {
+    long prunedTimestamp = group.retention.getPrunedTimestamp();
+    if (prunedTimestamp > previousTimestamp) {
+      checkpoint.addChange(
+          writer ->
+              writer.deleteRange(
+                  KeySpace.COMMAND_REPORT.createKey(previousTimestamp),
+                  KeySpace.COMMAND_REPORT.createKey(prunedTimestamp + 1)));
+    }
+  }
+
+  private boolean isExpired(CommandReportOrBuilder report) {
+    return report.getCommitTimestamp() <= group.retention.getPrunedTimestamp();
+  }
+
+  private @Nullable CommandReport findRow(CommandReportOrBuilder report) {
+    byte[] value = rows.getRow(createKey(report));
+    return value == null ? null : KeySpace.parseRow(CommandReport.parser(), value);
+  }
+
+  private static RowKey createKey(CommandReportOrBuilder report) {
+    return new RowKey(
+        KeySpace.COMMAND_REPORT
+            .startKey(report.getCommitTimestamp(), BRANCH_PREFIX_BYTES + Short.BYTES)
+            .put(report.getBranchId().substring(0, BRANCH_PREFIX_BYTES).toByteArray())
+            .putShort((short) report.getEffectIndex())
+            .array());
+  }
+}
