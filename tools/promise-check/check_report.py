@@ -1,24 +1,35 @@
 """Runs every check on a record, and counts what the record exercised."""
 
+import multiprocessing
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 
 import compensation_checks
 import decision_checks
+import executor_checks
+import membership_checks
+import rate_checks
+import replanning_checks
 import resource_checks
 import restore_checks
 import retention_checks
 import snapshot_checks
+import watch_checks
 from reference_model import Json, find_group
 from run_record import RunRecord
 
 CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
+    "offered_rate": rate_checks.check_offered_rate,
     "P1 single_outcome": decision_checks.check_single_outcome,
     "P1 replays": retention_checks.check_replays,
     "P1 atomicity": decision_checks.check_atomicity,
     "P1 choice": decision_checks.check_choice,
     "P1 reversing_effects": compensation_checks.check_reversing_effects,
     "P1 lease_origins": compensation_checks.check_lease_origins,
+    "P1 zone_owners": membership_checks.check_zone_owners,
+    "P1 effect_lookups": replanning_checks.check_effect_lookups,
+    "P2 command_results": executor_checks.check_command_results,
     "P2 retention": retention_checks.check_retention,
     "P2 retained_outcomes": retention_checks.check_retained_outcomes,
     "P2 pruning": retention_checks.check_pruning,
@@ -35,9 +46,16 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P3 snapshot_values": snapshot_checks.check_snapshot_values,
     "P3 transfer_sums": snapshot_checks.check_transfer_sums,
     "P3 snapshot_streams": snapshot_checks.check_snapshot_streams,
+    "P3 prefix_streams": watch_checks.check_prefix_streams,
+    "P3 watches": watch_checks.check_watches,
+    "P3 free_windows": replanning_checks.check_free_windows,
+    "P3 holder_leases": replanning_checks.check_holder_leases,
+    "P3 command_starts": executor_checks.check_command_starts,
     "P3 lost_cursor": restore_checks.check_lost_cursor,
     "P3 command_states": decision_checks.check_command_states,
     "P4 commit_order": resource_checks.check_commit_order,
+    "P4 unique_timestamps": membership_checks.check_unique_timestamps,
+    "P4 command_order": executor_checks.check_command_order,
     "P4 feasibility": resource_checks.check_feasibility,
     "P4 read_freshness": resource_checks.check_read_freshness,
     "P4 snapshot_freshness": snapshot_checks.check_snapshot_freshness,
@@ -48,6 +66,8 @@ CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "P5 hints": decision_checks.check_hints,
     "P5 no_quorum": decision_checks.check_no_quorum,
     "P5 progress": decision_checks.check_progress,
+    "P5 command_progress": executor_checks.check_command_progress,
+    "P5 moved_zones": membership_checks.check_moved_zones,
     "P6 no_alarm": decision_checks.check_no_alarm,
 }
 # The checks that apply only to a record with this kind of fault.
@@ -58,7 +78,25 @@ REQUIRED_FAULTS = {
     "P2 reinstated_effects": "restore",
     "P3 lost_cursor": "restore",
     "P5 suspension": "restore",
+    "P1 zone_owners": "zone_move",
+    "P5 moved_zones": "zone_move",
+    **dict.fromkeys(
+        [
+            *("offered_rate", "P2 command_results", "P3 command_starts", "P3 prefix_streams"),
+            *("P3 watches", "P3 free_windows", "P3 holder_leases", "P1 effect_lookups"),
+            *("P4 command_order", "P5 command_progress"),
+        ],
+        "open_loop",
+    ),
 }
+# A record of the open-loop load must have these, or its checks would pass without any input.
+PEAK_COVERAGE = [
+    *("snapshots", "prefix_stream_events", "watch_events", "free_window_searches"),
+    *("holder_searches", "effect_lookups", "committed_blocks", "command_starts"),
+]
+CHECK_PROCESS_COUNT = 4
+# Forked processes inherit the record, which is too large to pickle.
+checked_records: list[RunRecord] = []
 
 
 def count_coverage(record: RunRecord) -> Json:
@@ -104,8 +142,28 @@ def count_coverage(record: RunRecord) -> Json:
         "stream_events": len(record.select_calls("stream")),
         "snapshots": len(snapshot_checks.list_snapshots(record)),
         "snapshot_stream_events": len(record.select_calls("snapshot_stream")),
+        "prefix_stream_events": len(record.select_calls("prefix_stream")),
+        "watch_events": len(record.select_calls("watch")),
+        "free_window_searches": len(record.select_calls("free_windows")),
+        "holder_searches": len(record.select_calls("holder_leases")),
+        "effect_lookups": sum("effects" in c["response"] for c in record.select_calls("lookup")),
+        "committed_blocks": sum(e["op"] == "block_resource" for b in winning_branches for e in b),
+        "command_starts": dict(
+            Counter(row["instance"] for row in executor_checks.list_starts(record))
+        ),
+        "command_results": dict(
+            Counter(
+                each[-1]["state"] for each in executor_checks.index_observations(record).values()
+            )
+        ),
         "faults": dict(Counter(fault["kind"] for fault in record.faults)),
     }
+
+
+def run_check(name: str) -> tuple[int, list[str]]:
+    """Returns the number of violations in the last of `checked_records`, and the first 5."""
+    violations = list(CHECKS[name](checked_records[-1]))
+    return len(violations), violations[:5]
 
 
 def print_report(record: RunRecord) -> bool:
@@ -116,12 +174,22 @@ def print_report(record: RunRecord) -> bool:
     has_passed = bool(record.winners and coverage["answered_reads"])
     if not has_passed:
         print("FAIL the record has no commit or no read")
-    for name, check in CHECKS.items():
-        if name in REQUIRED_FAULTS and REQUIRED_FAULTS[name] not in coverage["faults"]:
-            continue
-        violations = list(check(record))
-        print(f"FAIL {name}: {len(violations)} violations" if violations else f"ok   {name}")
-        for violation in violations[:5]:
-            print(f"       {violation[:600]}")
-        has_passed &= not violations
+    if "open_loop" in coverage["faults"]:
+        print(f"open-loop decisions/s: {rate_checks.compute_rates(record)}")
+        for name in (name for name in PEAK_COVERAGE if not coverage[name]):
+            print(f"FAIL the record has no {name}")
+            has_passed = False
+    names = [
+        name
+        for name in CHECKS
+        if name not in REQUIRED_FAULTS or REQUIRED_FAULTS[name] in coverage["faults"]
+    ]
+    checked_records.append(record)
+    with ProcessPoolExecutor(CHECK_PROCESS_COUNT, multiprocessing.get_context("fork")) as pool:
+        for name, (count, violations) in zip(names, pool.map(run_check, names), strict=True):
+            print(f"FAIL {name}: {count} violations" if count else f"ok   {name}", flush=True)
+            for violation in violations:
+                print(f"       {violation[:600]}")
+            has_passed &= count == 0
+    checked_records.pop()
     return has_passed

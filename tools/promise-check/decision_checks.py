@@ -1,12 +1,14 @@
 """Checks of the decisions' outcomes. Each yields one message for each violation."""
 
 from collections.abc import Iterator
+from itertools import zip_longest
 
 from reference_model import (
     Effects,
     Json,
+    ResourceState,
     apply_effects,
-    find_group,
+    get_zone,
     group_by_resource,
     select_writes,
 )
@@ -23,6 +25,8 @@ EXPECTED_ERRORS = {
 
 def check_certificates(record: RunRecord) -> Iterator[str]:
     calls = [call for answers in record.answers.values() for call in answers]
+    # The certificates of one block then reach the same verifier process.
+    calls.sort(key=lambda call: call["end_us"])
     certificates = [call["response"].get("certificate") or {} for call in calls]
     directory = record.final_state.get("operator_directory")
     errors = find_certificate_errors(record.cluster, certificates, directory)
@@ -71,15 +75,20 @@ def check_atomicity(record: RunRecord) -> Iterator[str]:
                 yield f"decision={name}: {resource} has {actual}, expected {effects} once"
 
 
+def find_failures(states: list[ResourceState], versions: range, effects: Effects) -> Iterator[bool]:
+    return (apply_effects(states[version], effects) is None for version in versions)
+
+
 def could_be_infeasible(record: RunRecord, branch_id: str, start_us: int, end_us: int) -> bool:
     """Whether the branch fails on a version that may have been current in [start_us, end_us]."""
+    failures = []
     for resource, effects in group_by_resource(record.branches[branch_id]).items():
         versions = record.list_possible_versions(resource, start_us, end_us)
-        if record.loss.is_lost_version(resource, versions.stop, start_us) or any(
-            apply_effects(record.states[resource][version], effects) is None for version in versions
-        ):
+        if record.loss.is_lost_version(resource, versions.stop, start_us):
             return True
-    return False
+        failures.append(find_failures(record.states[resource], versions, effects))
+    # The resources advance together, since a busy one may be feasible on thousands of versions.
+    return any(map(any, zip_longest(*failures)))
 
 
 def explains_outcome(record: RunRecord, call: Json, answer: Json) -> bool:
@@ -174,13 +183,24 @@ def check_command_states(record: RunRecord) -> Iterator[str]:
             effect["op"] == "external_command" and effect["resource"] == call["resource"]
             for effect in record.get_winning_effects(name)
         )
+        # `check_command_results` judges the states that executors report.
+        is_reported = response.get("source") == "application"
         is_correct = {
-            200: has_command and response.get("state") in ("PENDING", "EXECUTED"),
+            200: has_command and (is_reported or response.get("state") in ("PENDING", "EXECUTED")),
             404: name in record.winners and not has_command,
             409: not record.was_committed_before(name, call["start_us"]),
         }
         if not is_correct.get(call["status"], True):
             yield f"decision={name}: {call['resource']} has {response}, with {has_command=}"
+
+
+def may_expire_snapshot(record: RunRecord, call: Json) -> bool:
+    """The open-loop load can exceed `scan_undo_bytes`. That ends a page, but never a stream."""
+    return (
+        call["response"].get("code") == "SNAPSHOT_EXPIRED"
+        and call["kind"] in ("snapshot_page", "free_windows", "holder_leases")
+        and any(fault.get("kind") == "open_loop" for fault in record.faults)
+    )
 
 
 def check_statuses(record: RunRecord) -> Iterator[str]:
@@ -195,6 +215,7 @@ def check_statuses(record: RunRecord) -> Iterator[str]:
             or (status == 409 and response.get("code") in ("NOT_LAUNCHED", "CLOSED"))
             or (status == 410 and response.get("code") == "DATE_OUT_OF_RETENTION")
             or (status == 410 and record.loss.explains_error(call))
+            or (status == 410 and may_expire_snapshot(record, call))
             or (call["kind"], status, response.get("code")) in EXPECTED_ERRORS
         )
         if call["kind"] == "commit" and response.get("outcome") == "COMMITTED":
@@ -211,8 +232,10 @@ def check_no_quorum(record: RunRecord) -> Iterator[str]:
             first_call = record.decision_calls[name][0]
             if fault["start_us"] < first_call["start_us"] < answers[0]["end_us"] < fault["end_us"]:
                 winner = record.branches.get(answers[0]["response"].get("branch_id"), [])
-                zones = [first_call["decision"]["home"], *(each["resource"] for each in winner)]
-                if any(find_group(record.cluster, zone) == fault["group"] for zone in zones):
+                zones = [first_call["decision"]["home"], *(get_zone(e["resource"]) for e in winner)]
+                interval = (fault["start_us"], fault["end_us"])
+                owners = [record.zone_moves.list_owners(zone, *interval) for zone in zones]
+                if {fault["group"]} in owners:
                     yield f"decision={name} was decided without a quorum during {fault}"
 
 

@@ -1,4 +1,4 @@
-"""Follows one terminal's stream of committed effects, and resumes it through any gateway."""
+"""Follows a stream of committed effects, and resumes it through any gateway."""
 
 import http.client
 import json
@@ -11,14 +11,21 @@ from reference_model import Json
 
 
 class EffectStream:
-    """Records each `effects` or `error` event as a call of the given `kind`."""
+    """Records each `effects` or `error` event as a call of the given `kind`.
 
-    def __init__(self, terminal: str, earlier_calls: list[Json], kind: str = "stream") -> None:
-        self.terminal, self.kind = terminal, kind
+    `selection` is a terminal, or a prefix if it has a slash.
+    """
+
+    def __init__(self, selection: str, earlier_calls: list[Json], kind: str = "stream") -> None:
+        self.selection, self.kind = selection, kind
+        self.parameter = "prefix" if "/" in selection else "terminal"
+        self.prefix = selection if "/" in selection else f"{selection}/"
+        self.recorded_fields: Json = {self.parameter: selection}
         self.cursor = "start"
         self.versions: dict[str, int] = {}
+        earlier_kind = "prefix_stream" if "/" in selection else "stream"
         for call in earlier_calls:
-            if call["kind"] == "stream" and call["terminal"] == terminal:
+            if call["kind"] == earlier_kind and call[self.parameter] == selection:
                 self.advance_cursor(call)
 
     def advance_cursor(self, call: Json) -> None:
@@ -28,7 +35,7 @@ class EffectStream:
 
     def record_event(self, gateway: Gateway, status: int, cursor: str, response: Json) -> None:
         time_us = get_time_us()
-        call: Json = {"kind": self.kind, "client": gateway.name, "terminal": self.terminal}
+        call: Json = {"kind": self.kind, "client": gateway.name} | self.recorded_fields
         call |= {"start_us": time_us, "end_us": time_us, "cursor": cursor}
         call |= {"status": status, "response": response}
         gateway.log.append_row(call)
@@ -41,13 +48,16 @@ class EffectStream:
     def follow_until(self, gateway: Gateway, is_done: Callable[[], bool]) -> None:
         """Also returns when the connection fails, or is silent for 15 s."""
         connection = http.client.HTTPConnection(gateway.address, timeout=15)
-        query = urlencode({"terminal": self.terminal, "cursor": self.cursor})
+        query = urlencode({self.parameter: self.selection, "cursor": self.cursor})
         fields: dict[str, str] = {}
+        requested_us = get_time_us()
         try:
             connection.request("GET", f"/v1/effects?{query}", headers=gateway.headers)
             response = connection.getresponse()
             if response.status != 200:
                 self.record_event(gateway, response.status, self.cursor, json.load(response))
+            elif self.cursor == "now":
+                self.recorded_fields |= {"requested_us": requested_us, "opened_us": get_time_us()}
             while not is_done() and (line := response.readline().decode()).endswith("\n"):
                 if line != "\n":
                     key, _, value = line.partition(":")
@@ -57,6 +67,8 @@ class EffectStream:
                     data = json.loads(fields["data"])
                     cursor = fields.get("id", self.cursor)
                     self.record_event(gateway, data.get("status", 200), cursor, data)
+                elif fields.get("event") == "position" and self.cursor == "now":
+                    self.cursor = fields["id"]
                 fields = {}
         except (OSError, http.client.HTTPException):
             pass

@@ -10,8 +10,9 @@ from contextlib import contextmanager
 from functools import partial
 from itertools import product
 from pathlib import Path
+from typing import TypeVar
 
-from local_cluster import GATEWAY_NAMES, LEDGER_NAME, LocalCluster, wait_until
+from local_cluster import LEDGER_NAME, LocalCluster, wait_until
 from recording_client import JsonLinesLog, get_time_us, run_command
 from reference_model import Json
 
@@ -26,29 +27,15 @@ RELAY_BEHAVIORS = ["tamper_relayed", "delay_relayed", "forge_relayed"]
 REJOIN_TIMEOUT_SECONDS = 60
 
 
-class FaultInjector:
-    def __init__(self, cluster: LocalCluster, group: int, seed: int, log: JsonLinesLog) -> None:
-        self.cluster, self.group, self.log = cluster, group, log
-        self.generator = random.Random(f"{seed}/faults/{group}")
-        self.replicas = cluster.list_replicas(group)
-        # The two injectors run concurrently, so each owns different client processes.
-        self.clients = [GATEWAY_NAMES[group], *([LEDGER_NAME] if group == 0 else [])]
-        self.assign_behaviors(self.replicas[0])
+class ProcessFaults:
+    """The faults that any process can have. `name` is unique among the concurrent schedules."""
 
-    def run_schedule(self) -> None:
-        """Phase 1 has one liar and one forgetful member. Phase 2 has two liars."""
-        faults: list[Callable[[], None]] = [
-            *(self.kill_leader, self.kill_group, self.kill_clients, self.pause_leader),
-            *(self.pause_three, self.split_group, self.isolate_leader, self.cut_one_way),
-            *(self.cut_other_group, self.jump_leader_clock, self.jump_group_clocks),
-        ]
-        self.generator.shuffle(faults)
-        first_phase = [*faults[:5], self.wipe_disk, self.roll_back_disk, self.replace_honest_keys]
-        self.generator.shuffle(first_phase)
-        for inject_fault in [*first_phase, self.add_liar, *faults[5:], self.kill_group]:
-            time.sleep(self.generator.uniform(1.5, 3.5))
-            inject_fault()
-        time.sleep(3)
+    group: int | None = None
+    duration_seconds = (2, 4)
+
+    def __init__(self, cluster: LocalCluster, name: str, seed: int, log: JsonLinesLog) -> None:
+        self.cluster, self.name, self.seed, self.log = cluster, name, seed, log
+        self.generator = random.Random(f"{seed}/faults/{name}")
 
     @contextmanager
     def record_fault(self, kind: str, **fields: object) -> Iterator[Json]:
@@ -59,15 +46,7 @@ class FaultInjector:
     def hold_fault(self, kind: str, **fields: object) -> None:
         """Records a fault that is in effect now, and waits for its duration."""
         with self.record_fault(kind, **fields):
-            time.sleep(self.generator.uniform(2, 4))
-
-    def find_leader(self) -> str:
-        """Returns the leader of the highest epoch that an honest replica reports."""
-        metrics = map(self.cluster.read_metrics, self.list_honest())
-        return self.replicas[int(max(each.get("fenceline_epoch", 0) for each in metrics)) % 7]
-
-    def list_honest(self) -> list[str]:
-        return [name for name in self.replicas if name not in self.cluster.liar_options]
+            time.sleep(self.generator.uniform(*self.duration_seconds))
 
     def get_data_directory(self, replica: str) -> Path:
         return self.cluster.directory / "data" / replica
@@ -88,6 +67,73 @@ class FaultInjector:
                 self.assign_behaviors(member)
         self.cluster.start_members(members)
 
+    def pause_members(self, kind: str, members: list[str], **fields: object) -> None:
+        self.cluster.signal_members(members, signal.SIGSTOP)
+        self.hold_fault(kind, members=members, **fields)
+        self.cluster.signal_members(members, signal.SIGCONT)
+
+    def cut_links(
+        self, kind: str, senders: list[str], receivers: list[str], **fields: object
+    ) -> None:
+        links = list(product(senders, receivers))
+        if kind != "cut_one_way":
+            links += product(receivers, senders)
+        self.cluster.add_partition(f"cut_{self.name}", links)
+        with self.record_fault(kind, senders=senders, receivers=receivers, **fields) as fault:
+            shortest, longest = self.duration_seconds
+            time.sleep(self.generator.uniform(shortest, longest + 1))
+        dropped_count = self.cluster.remove_partition(f"cut_{self.name}")
+        if dropped_count == 0 and kind != "cut_other_group":
+            raise RuntimeError(f"the partition dropped no packet: {fault}")
+
+    def save_disk_image(self, member: str) -> None:
+        self.cluster.signal_members([member], signal.SIGSTOP)
+        time.sleep(0.1)
+        shutil.copytree(self.get_data_directory(member), self.get_data_directory(f"{member}.image"))
+        self.cluster.signal_members([member], signal.SIGCONT)
+
+    def restore_disk_image(self, member: str) -> None:
+        """Kills `member`, and leaves it stopped."""
+        self.cluster.kill_members([member])
+        shutil.rmtree(self.get_data_directory(member))
+        self.get_data_directory(f"{member}.image").rename(self.get_data_directory(member))
+
+
+class FaultInjector(ProcessFaults):
+    group: int
+    rejoin_timeout_seconds = REJOIN_TIMEOUT_SECONDS
+
+    def __init__(self, cluster: LocalCluster, group: int, seed: int, log: JsonLinesLog) -> None:
+        super().__init__(cluster, str(group), seed, log)
+        self.group = group
+        self.replicas = cluster.list_replicas(group)
+        # The two injectors run concurrently, so each owns different client processes.
+        self.clients = [cluster.gateway_names[group], *([LEDGER_NAME] if group == 0 else [])]
+        self.assign_behaviors(self.replicas[0])
+
+    def run_schedule(self) -> None:
+        """Phase 1 has one liar and one forgetful member. Phase 2 has two liars."""
+        faults: list[Callable[[], None]] = [
+            *(self.kill_leader, self.kill_group, self.kill_clients, self.pause_leader),
+            *(self.pause_three, self.split_group, self.isolate_leader, self.cut_one_way),
+            *(self.cut_other_group, self.jump_leader_clock, self.jump_group_clocks),
+        ]
+        self.generator.shuffle(faults)
+        first_phase = [*faults[:5], self.wipe_disk, self.roll_back_disk, self.replace_honest_keys]
+        self.generator.shuffle(first_phase)
+        for inject_fault in [*first_phase, self.add_liar, *faults[5:], self.kill_group]:
+            time.sleep(self.generator.uniform(1.5, 3.5))
+            inject_fault()
+        time.sleep(3)
+
+    def find_leader(self) -> str:
+        """Returns the leader of the highest epoch that an honest replica reports."""
+        metrics = map(self.cluster.read_metrics, self.list_honest())
+        return self.replicas[int(max(each.get("fenceline_epoch", 0) for each in metrics)) % 7]
+
+    def list_honest(self) -> list[str]:
+        return [name for name in self.replicas if name not in self.cluster.liar_options]
+
     def wait_for_rejoin(self, kind: str, replicas: list[str]) -> None:
         """Waits until `replicas` are active, and past every sequence that was committed before."""
 
@@ -100,8 +146,10 @@ class FaultInjector:
         head = max(map(read_sequence, self.list_honest()))
         with self.record_fault(kind, members=replicas) as fault:
             for replica in replicas:
-                if not wait_until(partial(has_rejoined, replica), REJOIN_TIMEOUT_SECONDS):
-                    fault["failure"] = f"{replica} did not rejoin in {REJOIN_TIMEOUT_SECONDS} s"
+                if not wait_until(partial(has_rejoined, replica), self.rejoin_timeout_seconds):
+                    fault["failure"] = (
+                        f"{replica} did not rejoin in {self.rejoin_timeout_seconds} s"
+                    )
                     break
         if "failure" in fault:
             raise TimeoutError(fault["failure"])
@@ -116,30 +164,12 @@ class FaultInjector:
     def kill_clients(self) -> None:
         self.restart_members("kill_clients", self.clients)
 
-    def pause_members(self, kind: str, members: list[str], **fields: object) -> None:
-        self.cluster.signal_members(members, signal.SIGSTOP)
-        self.hold_fault(kind, members=members, **fields)
-        self.cluster.signal_members(members, signal.SIGCONT)
-
     def pause_leader(self) -> None:
         self.pause_members("pause_leader", [self.find_leader()])
 
     def pause_three(self) -> None:
         members = self.generator.sample(self.replicas, 3)
         self.pause_members("pause_three", members, has_no_quorum=True)
-
-    def cut_links(
-        self, kind: str, senders: list[str], receivers: list[str], **fields: object
-    ) -> None:
-        links = list(product(senders, receivers))
-        if kind != "cut_one_way":
-            links += product(receivers, senders)
-        self.cluster.add_partition(f"group{self.group}", links)
-        with self.record_fault(kind, senders=senders, receivers=receivers, **fields) as fault:
-            time.sleep(self.generator.uniform(2, 5))
-        dropped_count = self.cluster.remove_partition(f"group{self.group}")
-        if dropped_count == 0 and kind != "cut_other_group":
-            raise RuntimeError(f"the partition dropped no packet: {fault}")
 
     def split_group(self) -> None:
         members = self.generator.sample(self.replicas, 7)
@@ -168,7 +198,7 @@ class FaultInjector:
         self.cluster.set_clock_offset(members, 0)
 
     def jump_leader_clock(self) -> None:
-        self.jump_clocks("jump_leader_clock", [self.find_leader(), GATEWAY_NAMES[self.group]])
+        self.jump_clocks("jump_leader_clock", [self.find_leader(), self.clients[0]])
 
     def jump_group_clocks(self) -> None:
         self.jump_clocks("jump_group_clocks", self.replicas)
@@ -185,16 +215,10 @@ class FaultInjector:
         replica, leader = self.generator.choice(self.list_honest()), self.find_leader()
         if leader in self.list_honest():
             replica = leader
-        data_directory, image = self.get_data_directory(replica), f"{replica}.image"
-        self.cluster.signal_members([replica], signal.SIGSTOP)
-        time.sleep(0.1)
-        shutil.copytree(data_directory, self.get_data_directory(image))
-        self.cluster.signal_members([replica], signal.SIGCONT)
+        self.save_disk_image(replica)
         self.request_handover()
         time.sleep(2)
-        self.cluster.kill_members([replica])
-        shutil.rmtree(data_directory)
-        self.get_data_directory(image).rename(data_directory)
+        self.restore_disk_image(replica)
         self.cluster.start_members([replica])
         self.wait_for_rejoin("roll_back_disk", [replica])
 
@@ -229,9 +253,10 @@ class FaultInjector:
         self.request_handover()
 
 
-def run_concurrently(
-    injectors: list[FaultInjector], run_schedule: Callable[[FaultInjector], None]
-) -> None:
+Injector = TypeVar("Injector", bound=ProcessFaults)
+
+
+def run_concurrently(injectors: list[Injector], run_schedule: Callable[[Injector], None]) -> None:
     with ThreadPoolExecutor() as pool:
         futures = [pool.submit(run_schedule, injector) for injector in injectors]
     for injector, future in zip(injectors, futures, strict=True):

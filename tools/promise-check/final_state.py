@@ -4,6 +4,8 @@ import json
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from effect_stream import EffectStream
@@ -26,13 +28,15 @@ def list_resources(calls: list[Json]) -> list[str]:
 
 def read_ledger_record(directory: Path, group: int) -> list[Json]:
     result = run_command("external", "record", "--directory", directory, "--group", group)
-    return [row for row in parse_json_lines(result.stdout) if row["type"] == "delivery"]
+    rows = parse_json_lines(result.stdout)
+    return [row | {"group": group} for row in rows if row["type"] == "delivery"]
 
 
 class FinalStateCollector:
     def __init__(self, directory: Path, gateway: Gateway) -> None:
         self.directory, self.gateway = directory, gateway
         self.histories: dict[str, list[Json]] = {}
+        self.added_groups: set[int] = set()
         self.reset_deadline()
 
     def reset_deadline(self) -> None:
@@ -73,13 +77,15 @@ class FinalStateCollector:
             next_version = page["next_version"]
         return entries
 
-    def read_deliveries(self, group: int, histories: dict[str, list[Json]]) -> list[Json]:
-        """Polls the record until it has the last version in `histories`, or until the deadline."""
+    def read_deliveries(self, groups: list[int], histories: dict[str, list[Json]]) -> list[Json]:
+        """Polls the records until they have the last version in `histories`, or the deadline."""
         expected = {(resource, len(entries)) for resource, entries in histories.items() if entries}
         while True:
+            with ThreadPoolExecutor() as pool:
+                records = pool.map(partial(read_ledger_record, self.directory), groups)
             rows = [
                 row
-                for row in read_ledger_record(self.directory, group)
+                for row in chain.from_iterable(records)
                 if any(effect["resource"] in histories for effect in row["effects"])
             ]
             delivered = {(e["resource"], e["version"]) for row in rows for e in row["effects"]}
@@ -88,15 +94,24 @@ class FinalStateCollector:
             time.sleep(1)
 
     def drain_stream(self, stream: EffectStream, histories: dict[str, list[Json]]) -> None:
+        remaining = [resource for resource in histories if resource.startswith(stream.prefix)]
+
         def is_done() -> bool:
-            return time.monotonic() > self.deadline or all(
-                stream.versions.get(resource, 0) >= len(entries)
-                for resource, entries in histories.items()
-                if resource.startswith(f"{stream.terminal}/")
-            )
+            while remaining and stream.versions.get(remaining[-1], 0) >= len(
+                histories[remaining[-1]]
+            ):
+                remaining.pop()
+            return not remaining or time.monotonic() > self.deadline
 
         while not is_done():
             stream.follow_until(self.gateway, is_done)
+
+    def settle_other_logs(self, output_directory: Path) -> set[str]:
+        """Settles the decisions that calls.jsonl lacks, and returns their resources."""
+        return set()
+
+    def read_command_states(self, output_directory: Path) -> None:
+        """Only executors report results, so a cluster without them has none to read."""
 
     def collect_state(self, output_directory: Path, operator_directory: Path) -> None:
         """`operator_directory` has the current cluster file and the saved receipts."""
@@ -104,20 +119,22 @@ class FinalStateCollector:
         calls = parse_json_lines((output_directory / "calls.jsonl").read_text())
         calls = resolve_implicit_dates(calls)
         start_us = get_time_us()
+        other_resources = self.settle_other_logs(output_directory)
         self.reset_deadline()
         decisions = {c["decision"]["name"]: c["decision"] for c in calls if "decision" in c}
         compensated = {c["decision"]["name"] for c in calls if c["kind"] == "compensate"}
-        resources = list_resources(calls)
+        resources = sorted(other_resources.union(list_resources(calls)))
         with ThreadPoolExecutor(64) as pool:
             list(pool.map(self.settle_decision, decisions.values()))
             list(pool.map(self.settle_compensation, [decisions[name] for name in compensated]))
             histories = dict(zip(resources, pool.map(self.read_entries, resources), strict=True))
         for terminal in sorted({resource.split("/")[0] for resource in resources}):
             self.drain_stream(EffectStream(terminal, calls), histories)
-        deliveries = []
-        for group in sorted({find_group(cluster, resource) for resource in resources}):
-            selected = {r: each for r, each in histories.items() if find_group(cluster, r) == group}
-            deliveries += self.read_deliveries(group, selected)
+        for prefix in sorted({call["prefix"] for call in calls if call["kind"] == "prefix_stream"}):
+            self.drain_stream(EffectStream(prefix, calls, "prefix_stream"), histories)
+        groups = {find_group(cluster, resource) for resource in resources} | self.added_groups
+        deliveries = self.read_deliveries(sorted(groups), histories)
+        self.read_command_states(output_directory)
         final_state = {
             "cluster": cluster,
             "operator_directory": str(operator_directory.resolve()),

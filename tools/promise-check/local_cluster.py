@@ -15,8 +15,7 @@ from recording_client import LAUNCHER, SHORT_RUN_JAVA_OPTIONS, record_command, r
 from reference_model import Json
 
 FAKETIME_LIBRARY = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
-GATEWAY_URLS = {0: "http://127.0.0.1:19100", 1: "http://127.0.0.1:19101"}
-GATEWAY_NAMES = [f"coordinator-{index}" for index in GATEWAY_URLS]
+GATEWAY_NAMES = ["coordinator-0", "coordinator-1"]
 LEDGER_NAME = "consumer-0"
 INPUT_HOOK = "type filter hook input priority 0"
 OUTPUT_HOOK = "type filter hook output priority 0"
@@ -45,10 +44,14 @@ def run_nftables(script: str) -> str:
 
 class LocalCluster:
     base_port = 19000
+    gateway_count = len(GATEWAY_NAMES)
+    init_options: tuple[str, ...] = ()
 
     def __init__(self, directory: Path, group_count: int, settings: dict[str, int]) -> None:
         self.directory, self.settings = directory, settings
-        options = ["--groups", group_count, "--terminals", 2, "--coordinators", 3]
+        # The last coordinator is the command line's.
+        options = ["--groups", group_count, "--terminals", 2, *self.init_options]
+        options += ["--coordinators", self.gateway_count + 1]
         options += [f"--set={key}={value}" for key, value in settings.items()]
         result = run_command(
             "cluster", "init", "--directory", directory, "--base-port", self.base_port, *options
@@ -56,8 +59,10 @@ class LocalCluster:
         if result.returncode != 0:
             raise RuntimeError(f"cluster init failed: {result.stderr}")
         self.config: Json = json.loads((directory / "cluster.json").read_text())
-        self.replicas = {f"replica-{r['group']}-{r['index']}": r for r in self.config["replicas"]}
-        self.members = [*self.replicas, LEDGER_NAME, *GATEWAY_NAMES]
+        self.gateway_urls = {i: f"http://127.0.0.1:{19100 + i}" for i in range(self.gateway_count)}
+        self.gateway_names = [f"coordinator-{index}" for index in self.gateway_urls]
+        self.members: list[str] = []
+        self.register_members(self.config)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         # The options of `faulty-replica`, for each replica that lies.
         self.liar_options: dict[str, list[str]] = {}
@@ -67,14 +72,22 @@ class LocalCluster:
         shutil.copytree(directory, self.operator_directory, ignore=shutil.ignore_patterns("data"))
         self.operator_lock = threading.Lock()
         self.bundle_directories: dict[str, Path] = {}
-        self.gateway_urls = GATEWAY_URLS
         (directory / "logs").mkdir(exist_ok=True)
         self.prepare_faults()
+
+    def register_members(self, config: Json) -> list[str]:
+        """Returns the members of `config` that are new."""
+        self.replicas = {f"replica-{r['group']}-{r['index']}": r for r in config["replicas"]}
+        self.consumers = {f"consumer-{each['index']}": each for each in config["consumers"]}
+        names = [*self.replicas, *self.consumers, *self.gateway_names]
+        added_members = [name for name in names if name not in self.members]
+        self.members += added_members
+        return added_members
 
     def prepare_faults(self) -> None:
         (self.directory / "clocks").mkdir()
         self.set_clock_offset(self.members, 0)
-        self.mark_connections()
+        self.mark_connections(self.members)
 
     def get_group_id(self, member: str) -> int:
         """Each member runs under its own Unix group id, by which nftables tells its sockets."""
@@ -84,16 +97,21 @@ class LocalCluster:
         return [name for name, replica in self.replicas.items() if replica["group"] == group]
 
     def build_arguments(self, member: str) -> list[str]:
-        if member == LEDGER_NAME:
+        if member in self.consumers:
             # The checks need the whole record, also under a short `retention_seconds`.
-            return ["ledger", "--index", "0", "--record-retention-seconds", "604800"]
-        if member in GATEWAY_NAMES:
-            index = GATEWAY_NAMES.index(member)
+            index = self.consumers[member]["index"]
+            return ["ledger", "--index", str(index), "--record-retention-seconds", "604800"]
+        if member in self.gateway_names:
+            index = self.gateway_names.index(member)
             port = self.gateway_urls[index].rpartition(":")[2]
             return ["gateway", "--coordinator", str(index), "--port", port]
         _, group, replica_index = member.split("-")
         options = ["--group", group, "--index", replica_index, *self.liar_options.get(member, [])]
         return ["faulty-replica" if member in self.liar_options else "replica", *options]
+
+    def build_command(self, member: str) -> list[str]:
+        directory = self.bundle_directories.get(member, self.directory)
+        return [LAUNCHER, *self.build_arguments(member), "--directory", str(directory)]
 
     def build_fault_environment(self, member: str) -> dict[str, str]:
         return {
@@ -113,10 +131,9 @@ class LocalCluster:
                 "FENCELINE_DATA_ROOT": str(self.directory / "data"),
                 **self.build_fault_environment(member),
             }
-            directory = self.bundle_directories.get(member, self.directory)
             with (self.directory / f"logs/{member}.log").open("a") as log_file:
                 self.processes[member] = subprocess.Popen(
-                    [LAUNCHER, *self.build_arguments(member), "--directory", directory],
+                    self.build_command(member),
                     stdout=log_file,
                     stderr=log_file,
                     env=environment,
@@ -180,11 +197,11 @@ class LocalCluster:
         metrics = self.read_metrics(replica)
         return metrics.get("fenceline_active") == 1 and not metrics["fenceline_may_have_lost_votes"]
 
-    def mark_connections(self) -> None:
+    def mark_connections(self, members: list[str]) -> None:
         """Marks each connection with the group id of the member that dials it."""
         rules = "".join(
             f"tcp flags & (syn | ack) == syn meta skgid {group_id} ct mark set {group_id}\n"
-            for group_id in map(self.get_group_id, self.members)
+            for group_id in map(self.get_group_id, members)
         )
         run_nftables(f"table ip marks {{ chain marks {{ {OUTPUT_HOOK}\n{rules}}}\n}}\n")
 

@@ -1,6 +1,7 @@
 """Power losses that drop unsynced writes. The scenario needs no root and no namespace."""
 
 import os
+import shutil
 import struct
 import subprocess
 from collections.abc import Iterator
@@ -46,6 +47,34 @@ def undo_unsynced_writes(undo_directory: Path) -> int:
     return write_count
 
 
+class UndoLogs:
+    """The logs that undo_log.c writes for the members of one cluster directory."""
+
+    def __init__(self, cluster_directory: Path) -> None:
+        self.cluster_directory = cluster_directory
+        self.library = cluster_directory / "undo_log.so"
+        options = ["-shared", "-fPIC", "-O2", "-Wall", "-Werror", "-o", str(self.library)]
+        subprocess.run(["cc", *options, Path(__file__).with_name("undo_log.c")], check=True)
+
+    def get_directory(self, member: str) -> Path:
+        directory = self.cluster_directory / "undo" / member
+        directory.mkdir(parents=True, exist_ok=True)
+        return directory
+
+    def build_environment(self, member: str) -> dict[str, str]:
+        return {
+            "LD_PRELOAD": str(self.library),
+            "UNDO_LOG_DATA_DIRECTORY": str((self.cluster_directory / "data").resolve()),
+            "UNDO_LOG_DIRECTORY": str(self.get_directory(member)),
+        }
+
+    def undo_writes(self, member: str) -> int:
+        return undo_unsynced_writes(self.get_directory(member))
+
+    def discard_logs(self, member: str) -> None:
+        shutil.rmtree(self.get_directory(member))
+
+
 class PowerLossCluster(LocalCluster):
     """Two groups on free loopback ports, whose members run with undo_log.c."""
 
@@ -55,24 +84,13 @@ class PowerLossCluster(LocalCluster):
         # Only coordinator 0 has a port. The next one is below the ephemeral range too.
         port = self.config["coordinators"][0]["gateway_port"]
         self.gateway_urls = {0: f"http://127.0.0.1:{port}", 1: f"http://127.0.0.1:{port + 1}"}
-        self.library = self.directory / "undo_log.so"
-        options = ["-shared", "-fPIC", "-O2", "-Wall", "-Werror", "-o", str(self.library)]
-        subprocess.run(["cc", *options, Path(__file__).with_name("undo_log.c")], check=True)
-        for member in self.members:
-            self.get_undo_directory(member).mkdir(parents=True)
-
-    def get_undo_directory(self, member: str) -> Path:
-        return self.directory / "undo" / member
+        self.undo_logs = UndoLogs(self.directory)
 
     def get_group_id(self, member: str) -> int:
         return os.getgid()
 
     def build_fault_environment(self, member: str) -> dict[str, str]:
-        return {
-            "LD_PRELOAD": str(self.library),
-            "UNDO_LOG_DATA_DIRECTORY": str((self.directory / "data").resolve()),
-            "UNDO_LOG_DIRECTORY": str(self.get_undo_directory(member)),
-        }
+        return self.undo_logs.build_environment(member)
 
 
 class PowerScenario:
@@ -91,7 +109,7 @@ class PowerScenario:
     def lose_power(self, members: list[str]) -> None:
         self.cluster.kill_members(members)
         fault = {"kind": "power_loss", "group": 0, "members": members, "start_us": get_time_us()}
-        counts = {m: undo_unsynced_writes(self.cluster.get_undo_directory(m)) for m in members}
+        counts = {member: self.cluster.undo_logs.undo_writes(member) for member in members}
         print(f"unsynced writes dropped: {counts}", flush=True)
         if not any(counts.values()):
             self.cluster.failures.append("the power loss dropped no write")

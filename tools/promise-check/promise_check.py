@@ -2,6 +2,7 @@
 """Checks promises P1 to P6 from outside, on real processes. See docs/fault-model.md."""
 
 import argparse
+import gc
 import json
 import os
 import shutil
@@ -20,13 +21,19 @@ from follow_up_workload import FollowUpWorkload
 from fork_scenario import COLLUDERS, check_fork
 from key_scenario import KEY_SETTINGS, run_key_schedule
 from local_cluster import FAKETIME_LIBRARY, LocalCluster
+from open_loop import RAMP_SECONDS, WALLET_COUNT, offer_load
 from outage_scenario import OUTAGE_BEHAVIORS, OutageScenario
+from peak_cluster import PeakCluster
+from peak_faults import PeakSchedule
+from peak_state import PeakStateCollector
 from power_scenario import PowerLossCluster, PowerScenario
 from pruning_scenario import PRUNING_SETTINGS, PruningScenario
 from recording_client import LAUNCHER, CommandLineClient, Gateway, JsonLinesLog
+from replanning_workload import ReplanningWorkload
 from restore_scenario import RESTORE_BEHAVIORS, RestoreScenario
 from run_record import load_record
 from snapshot_workload import SnapshotWorkload
+from watch_workload import WatchWorkload
 from workload import Step, Workload
 
 # By default only a client with hundreds of live decisions uses the relay and assigned hints.
@@ -138,6 +145,31 @@ def run_restore_scenario(seed: int, settings: dict[str, int], output_directory: 
     return print_report(load_record(output_directory))
 
 
+def run_peak_scenario(seed: int, rate: int, output_directory: Path) -> bool:
+    """Uses the default settings, under which this rate selects the relay and assigned hints."""
+    subprocess.run([LAUNCHER, "train"], check=True, stdout=subprocess.DEVNULL)
+    cluster = PeakCluster(output_directory / "cluster", 2, {})
+    fault_log = JsonLinesLog(output_directory / "faults.jsonl")
+    schedule = PeakSchedule(cluster, seed, fault_log)
+
+    def inject_faults() -> None:
+        time.sleep(RAMP_SECONDS + 15)
+        schedule.run_schedule()
+
+    # The record has millions of objects and no cycle, so a collection only costs time.
+    gc.set_threshold(10**6, 100, 100)
+    with record_cluster(cluster, output_directory, fault_log) as session:
+        workload = session.create_workload(seed)
+        steps = FollowUpWorkload(workload).list_steps() + WatchWorkload(workload).list_steps()
+        steps += ReplanningWorkload(workload).list_steps()
+        steps += SnapshotWorkload(workload, WALLET_COUNT, page_size=40).list_steps()
+        with offer_load(workload, rate, output_directory, fault_log):
+            workload.run_until(inject_faults, steps)
+        print("the load has ended; reading the final state", flush=True)
+        session.collector = PeakStateCollector(cluster, session.gateways[0])
+    return print_report(load_record(output_directory))
+
+
 def run_key_scenario(seed: int, settings: dict[str, int], output_directory: Path) -> bool:
     return run_fault_scenario(seed, settings | KEY_SETTINGS, output_directory, run_key_schedule)
 
@@ -180,7 +212,7 @@ def enter_namespaces() -> None:
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
 
 
-def run_scenarios(seed: int, scenario: str, settings: dict[str, int]) -> bool:
+def run_scenarios(seed: int, scenario: str, settings: dict[str, int], rate: int) -> bool:
     subprocess.run([LAUNCHER, "--version"], check=True)
     os.environ["FENCELINE_NO_BUILD"] = "1"
     if scenario != "power":
@@ -188,6 +220,9 @@ def run_scenarios(seed: int, scenario: str, settings: dict[str, int]) -> bool:
     output_directory = Path(tempfile.mkdtemp(prefix=f"promise-check-{seed}-"))
     print(f"seed={seed}; {output_directory} is kept if a check fails", flush=True)
     has_passed = True
+    if scenario in ("all", "peak"):
+        print("scenario=peak", flush=True)
+        has_passed &= run_peak_scenario(seed, rate, output_directory / "peak")
     for name, run_scenario in RECORDED_SCENARIOS.items():
         if scenario in ("all", name):
             print(f"scenario={name}", flush=True)
@@ -208,7 +243,9 @@ def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="start a cluster, inject faults under load, and check")
-    run.add_argument("--scenario", choices=["all", *RECORDED_SCENARIOS, "fork"], default="all")
+    scenarios = ["all", "peak", *RECORDED_SCENARIOS, "fork"]
+    run.add_argument("--scenario", choices=scenarios, default="all")
+    run.add_argument("--rate", type=int, default=2000, help="decisions a second that peak offers")
     run.add_argument(
         "--launch-path",
         choices=LAUNCH_PATH_SETTINGS,
@@ -238,7 +275,7 @@ def run_main() -> int:
     arguments = build_parser().parse_args()
     if arguments.command == "run":
         settings = LAUNCH_PATH_SETTINGS[arguments.launch_path]
-        has_passed = run_scenarios(arguments.seed, arguments.scenario, settings)
+        has_passed = run_scenarios(arguments.seed, arguments.scenario, settings, arguments.rate)
     else:
         if arguments.command == "load" and (arguments.output / "calls.jsonl").exists():
             sys.exit(f"--output={arguments.output} already has a record.")

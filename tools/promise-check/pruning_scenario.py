@@ -109,6 +109,6 @@ class PruningScenario:
             run_concurrently(self.injectors, inject_fault)
             time.sleep(8)
         for stream in self.workload.streams:
-            first_event = next(c for c in self.calls if c.get("terminal") == stream.terminal)
-            pruned_stream = EffectStream(stream.terminal, [first_event], "pruned_stream")
+            first_event = next(c for c in self.calls if c.get("terminal") == stream.selection)
+            pruned_stream = EffectStream(stream.selection, [first_event], "pruned_stream")
             pruned_stream.follow_for(self.collector.gateway, 10)

@@ -48,6 +48,21 @@ def parse_json_lines(text: str) -> list[Json]:
     return [json.loads(line) for line in text.splitlines()]
 
 
+def build_decision_request(
+    kind: str, decision: Json, fields: Json
+) -> tuple[str, Json | None, Json]:
+    """Returns the path, the body and the recorded fields.
+
+    `ranking` is recorded and not sent: the branches that `branch_ids` stands for.
+    """
+    defaults = COMMIT_DEFAULTS if kind == "commit" else {}
+    recorded = {"kind": kind, "decision": decision} | defaults | fields
+    if kind in QUERY_ROUTES:
+        return f"/v1/decisions{QUERY_ROUTES[kind]}?{urlencode(decision | fields)}", None, recorded
+    body = decision | {key: value for key, value in fields.items() if key != "ranking"}
+    return f"/v1/decisions/{kind}", body, recorded
+
+
 class JsonLinesLog:
     def __init__(self, path: Path) -> None:
         self.file = path.open("a", buffering=1)
@@ -90,14 +105,7 @@ class Gateway:
         return call
 
     def call_decision(self, kind: str, decision: Json, **fields: object) -> Json:
-        """`ranking` is recorded and not sent: the branches that `branch_ids` stands for."""
-        defaults = COMMIT_DEFAULTS if kind == "commit" else {}
-        recorded = {"kind": kind, "decision": decision} | defaults | fields
-        if kind in QUERY_ROUTES:
-            path = f"/v1/decisions{QUERY_ROUTES[kind]}?{urlencode(decision | fields)}"
-            return self.send_request(path, None, recorded)
-        body = decision | {key: value for key, value in fields.items() if key != "ranking"}
-        return self.send_request(f"/v1/decisions/{kind}", body, recorded)
+        return self.send_request(*build_decision_request(kind, decision, fields))
 
     def read_resource(self, resource: str) -> Json:
         fields = {"kind": "read", "resource": resource}

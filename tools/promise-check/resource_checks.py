@@ -1,9 +1,11 @@
 """Checks of reads, histories and deliveries. Each yields one message for each violation."""
 
+import heapq
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 
 from reference_model import (
     Json,
@@ -43,33 +45,47 @@ def check_deliveries(record: RunRecord) -> Iterator[str]:
     return compare_deliveries(record, record.final_state["deliveries"])
 
 
+def list_stream_rows(events: list[Json]) -> list[Json]:
+    return [
+        branch | {"time_us": event["end_us"]}
+        for event in events
+        for branch in event["response"]["branches"]
+    ]
+
+
 def check_effect_streams(record: RunRecord) -> Iterator[str]:
     rows = [
-        branch | {"time_us": call["end_us"]}
-        for call in record.select_calls("stream")
-        for branch in call["response"]["branches"]
-        if any(effect["resource"] in record.histories for effect in branch["effects"])
+        row
+        for row in list_stream_rows(record.select_calls("stream"))
+        if any(effect["resource"] in record.histories for effect in row["effects"])
     ]
     return compare_deliveries(record, rows)
 
 
-def compare_deliveries(record: RunRecord, rows: list[Json]) -> Iterator[str]:
-    """`rows` has exactly the committed effects, in each resource's order and never early."""
-    delivered: dict[str, list[Json]] = {resource: [] for resource in record.histories}
+def compare_deliveries(record: RunRecord, rows: list[Json], prefix: str = "") -> Iterator[str]:
+    """`rows` has exactly the committed effects of `prefix`, in order and never early.
+
+    The external service's rows have a `group`. A moved zone's order spans several such records.
+    """
+    delivered: dict[str, dict[int | None, list[Json]]] = defaultdict(lambda: defaultdict(list))
     for row in rows:
         if row["time_us"] < record.get_request_time(row["branch_id"]):
             yield f"delivery before any commit request: {row}"
         stamp = {key: row[key] for key in ("branch_id", "commit_timestamp")}
         for effect in select_writes(row["effects"]):
-            delivered.setdefault(effect["resource"], []).append(effect | stamp)
-    for resource, actual in delivered.items():
+            delivered[effect["resource"]][row.get("group")].append(effect | stamp)
+    for resource in sorted(delivered.keys() | record.list_resources(prefix)):
+        actual = list(heapq.merge(*delivered[resource].values(), key=lambda e: e["version"]))
         expected = [
             effect | {key: entry[key] for key in ("branch_id", "commit_timestamp", "version")}
             for entry in record.histories.get(resource, [])
             for effect in select_writes(entry["effects"])
         ]
-        if actual != expected:
-            yield f"{resource}: the deliveries differ from the history"
+        if not resource.startswith(prefix):
+            yield f"{resource} is outside {prefix=}"
+        elif actual != expected:
+            pair = next(pair for pair in zip_longest(actual, expected) if pair[0] != pair[1])
+            yield f"{resource}: the delivery {pair[0]} differs from the history's {pair[1]}"
 
 
 def check_commit_order(record: RunRecord) -> Iterator[str]:

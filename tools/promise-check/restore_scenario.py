@@ -36,7 +36,7 @@ class RestoreScenario:
         self.wait_for_outcomes(200)
         # The workload's cursors stay within the ledger's record, and `lost_stream` passes its end.
         self.workload.are_streams_paused = True
-        lost_stream = EffectStream(self.workload.streams[0].terminal, self.calls, "lost_stream")
+        lost_stream = EffectStream(self.workload.streams[0].selection, self.calls, "lost_stream")
         self.wait_for_outcomes(50)
         self.wait_for_ledger(max(self.select_sequences(self.collect_certificates(0)).values()))
         self.cluster.kill_members([LEDGER_NAME])

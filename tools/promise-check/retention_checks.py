@@ -58,7 +58,7 @@ def check_retained_outcomes(record: RunRecord) -> Iterator[str]:
             continue
         date, retained_until = outcome["decision"]["date"], outcome["retained_until"]
         effects = record.branches.get(outcome["branch_id"], [])
-        lease_end = max((effect.get("end", 0) for effect in effects), default=0)
+        lease_end = max((e["end"] for e in effects if e["op"] == "acquire_lease"), default=0)
         expected = min(lease_end + get_retention_seconds(record), date + MAX_EXTENDED_SECONDS)
         if (
             retained_until < expected

@@ -2,26 +2,28 @@
 
 import json
 import math
+import os
 import subprocess
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import accumulate
+from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate, chain
 from pathlib import Path
 
-from recording_client import parse_json_lines
 from reference_model import (
     IMPLICIT_DATE,
     Effects,
     Json,
     ResourceState,
     apply_effects,
-    compute_branch_id,
     get_decision_key,
 )
 from restore_loss import RestoreLoss
+from zone_moves import ZoneMoves
 
 FINAL_OUTCOMES = ("COMMITTED", "REJECTED", "ABORTED")
+CERTIFICATES_PER_PROCESS = 10_000
 
 
 def find_certificate_errors(
@@ -29,11 +31,18 @@ def find_certificate_errors(
 ) -> list[str | None]:
     """`directory` is the parent of `receipts`, which a certificate of an expired key set needs."""
     script = Path(__file__).with_name("verify-certificates.mjs")
-    request = json.dumps({"cluster": cluster, "certificates": certificates, "directory": directory})
-    errors: list[str | None] = json.loads(
-        subprocess.check_output(["node", script], input=request, text=True)
-    )
-    return errors
+
+    def verify_batch(first_index: int) -> list[str | None]:
+        batch = certificates[first_index : first_index + CERTIFICATES_PER_PROCESS]
+        request = json.dumps({"cluster": cluster, "certificates": batch, "directory": directory})
+        errors: list[str | None] = json.loads(
+            subprocess.check_output(["node", script], input=request, text=True)
+        )
+        return errors
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        first_indexes = range(0, len(certificates), CERTIFICATES_PER_PROCESS)
+        return list(chain.from_iterable(pool.map(verify_batch, first_indexes)))
 
 
 def should_retry(call: Json) -> bool:
@@ -90,7 +99,16 @@ class VersionTimeline:
 
 
 class RunRecord:
-    def __init__(self, calls: list[Json], faults: list[Json], final_state: Json) -> None:
+    def __init__(
+        self,
+        calls: list[Json],
+        faults: list[Json],
+        final_state: Json,
+        executions: Iterable[Json] = (),
+    ) -> None:
+        """`executions` has the rows of RecordingExecutor.java."""
+        self.executions = list(executions)
+        self.zone_moves = ZoneMoves(final_state["cluster"], faults)
         self.loss = RestoreLoss(final_state["cluster"], faults)
         calls = self.loss.remove_lost_reads(resolve_implicit_dates(calls))
         self.calls = sorted(calls, key=lambda call: call["start_us"])
@@ -103,13 +121,19 @@ class RunRecord:
         self.branches: dict[str, Effects] = {}
         self.commit_calls: dict[str, list[Json]] = defaultdict(list)
         self.launch_times: dict[tuple[str, str], int] = {}
-        for call in self.calls + derive_compensation_commits(self.calls):
-            if "decision" in call:
-                self.index_decision_call(call)
+        self.answered_calls: dict[str, list[Json]] = defaultdict(list)
+        for call in self.calls:
+            if call["status"] == 200:
+                self.answered_calls[call["kind"]].append(call)
+        calls = [c for c in self.calls + derive_compensation_commits(self.calls) if "decision" in c]
+        self.winning_ids = {call["response"].get("branch_id") for call in calls}
+        for call in calls:
+            self.index_decision_call(call)
         for answers in self.answers.values():
             answers.sort(key=lambda call: call["end_us"])
         self.outcomes = {name: answers[0]["response"] for name, answers in self.answers.items()}
         self.winners = {n: o for n, o in self.outcomes.items() if o["outcome"] == "COMMITTED"}
+        self.resources = sorted(self.histories)
         self.states = {resource: self.replay_history(resource) for resource in self.histories}
         self.certified = {resource: self.build_certified(resource) for resource in self.histories}
         self.requested = {
@@ -128,9 +152,10 @@ class RunRecord:
         if decision["date"] == IMPLICIT_DATE:
             return
         for branch in call.get("branches") or call.get("ranking", []):
-            branch_id = compute_branch_id(self.cluster, decision, branch["effects"])
+            branch_ids = self.zone_moves.list_branch_ids(decision, branch["effects"])
+            self.branches |= dict.fromkeys(branch_ids, branch["effects"])
+            branch_id = next(filter(self.winning_ids.__contains__, branch_ids), branch_ids[0])
             call["ranked_ids"].append(branch_id)
-            self.branches[branch_id] = branch["effects"]
             self.launch_times.setdefault((branch_id, call["client"]), call["start_us"])
             if call["kind"] == "commit":
                 self.commit_calls[branch_id].append(call)
@@ -164,6 +189,21 @@ class RunRecord:
         highest = self.requested[resource].get_version_before(end_us)
         return range(lowest, min(highest + 1, len(self.states[resource])))
 
+    def list_resources(self, prefix: str) -> list[str]:
+        names = self.resources
+        return names[bisect_left(names, prefix) : bisect_left(names, prefix + chr(0x10FFFF))]
+
+    def find_version(self, resource: str, timestamp: int) -> int:
+        """Returns the version after exactly the commits up to `timestamp`."""
+        return bisect_right(
+            self.histories[resource], timestamp, key=lambda e: e["commit_timestamp"]
+        )
+
+    def find_state(self, resource: str, timestamp: int) -> ResourceState | None:
+        """Returns None if an entry up to `timestamp` is infeasible."""
+        version, states = self.find_version(resource, timestamp), self.states[resource]
+        return states[version] if version < len(states) else None
+
     def was_committed_before(self, key: str, time_us: int) -> bool:
         return key in self.winners and self.answers[key][0]["end_us"] < time_us
 
@@ -171,13 +211,23 @@ class RunRecord:
         return self.branches.get(self.winners.get(key, {}).get("branch_id", ""), [])
 
     def select_calls(self, kind: str) -> list[Json]:
-        return [call for call in self.calls if call["kind"] == kind and call["status"] == 200]
+        return self.answered_calls[kind]
+
+
+def read_rows(directory: Path, pattern: str) -> list[Json]:
+    rows: list[Json] = []
+    for path in sorted(directory.glob(pattern)):
+        with path.open() as file:
+            # The rows of one parse share the strings of their keys.
+            while lines := file.readlines(2**24):
+                rows += json.loads(f"[{','.join(lines)}]")
+    return rows
 
 
 def load_record(output_directory: Path) -> RunRecord:
-    faults_path = output_directory / "faults.jsonl"
     return RunRecord(
-        parse_json_lines((output_directory / "calls.jsonl").read_text()),
-        parse_json_lines(faults_path.read_text()) if faults_path.exists() else [],
+        read_rows(output_directory, "calls*.jsonl"),
+        read_rows(output_directory, "faults.jsonl"),
         json.loads((output_directory / "final.json").read_text()),
+        read_rows(output_directory, "executions-*.jsonl"),
     )

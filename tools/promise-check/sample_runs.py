@@ -66,6 +66,7 @@ class SampleRun:
         self.add_launch(DISTANT_VERSION, "INFEASIBLE")
         self.calls.append(build_call("stream", 60, {"branches": self.deliveries}))
         self.faults: list[Json] = []
+        self.executions: list[Json] = []
         self.audit = {"exit_code": 0, "output": ""}
 
     def apply_commit(self, decision: Json, start_us: int, effects: Effects) -> Json:
@@ -83,14 +84,17 @@ class SampleRun:
         fields = {"decision": decision, "branches": [{"effects": effects}]}
         self.calls.append(build_call("launch", 70, response, **fields))
 
-    def find_violations(self, check_name: str) -> list[str]:
+    def build_record(self) -> RunRecord:
         final_state = {
             "cluster": CLUSTER,
             "histories": {ACCOUNT: self.entries},
             "deliveries": self.deliveries,
             "commands": {"audit": self.audit},
         }
-        return list(CHECKS[check_name](RunRecord(self.calls, self.faults, final_state)))
+        return RunRecord(self.calls, self.faults, final_state, self.executions)
+
+    def find_violations(self, check_name: str) -> list[str]:
+        return list(CHECKS[check_name](self.build_record()))
 
 
 class FollowUpRun(SampleRun):

@@ -1,6 +1,5 @@
 """Checks of snapshots and of the streams from their cursors. See docs/queries.md."""
 
-from bisect import bisect_right
 from collections.abc import Iterator
 
 from reference_model import Json, ResourceState, parse_state
@@ -18,29 +17,23 @@ def parse_states(record: RunRecord, call: Json) -> dict[str, ResourceState]:
     """Returns the state of each selected resource of the run. An omitted one has version 0."""
     selection = call["selection"]
     listed = {state["resource"]: parse_state(state) for state in call["response"]["resources"]}
-    return {
-        resource: listed.get(resource, ResourceState())
-        for resource in record.histories
-        if resource in selection.get("resources", [])
-        or ("prefix" in selection and resource.startswith(selection["prefix"]))
-    }
+    if "prefix" in selection:
+        resources = record.list_resources(selection["prefix"])
+    else:
+        resources = [name for name in selection["resources"] if name in record.histories]
+    return {resource: listed.get(resource, ResourceState()) for resource in resources}
 
 
 def check_snapshot_values(record: RunRecord) -> Iterator[str]:
     """A snapshot holds each resource once, after exactly the commits up to its timestamp."""
-    timestamps = {
-        resource: [entry["commit_timestamp"] for entry in entries]
-        for resource, entries in record.histories.items()
-    }
     for call in list_snapshots(record):
         timestamp = call["response"]["snapshot_timestamp"]
         names = [state["resource"] for state in call["response"]["resources"]]
         if len(names) != len(set(names)):
             yield f"the snapshot at {timestamp=} repeats a resource"
         for resource, state in parse_states(record, call).items():
-            version = bisect_right(timestamps[resource], timestamp)
-            if record.states[resource][version : version + 1] != [state]:
-                yield f"{resource}: the snapshot at {timestamp=} has {state}, not {version=}"
+            if state != (expected := record.find_state(resource, timestamp)):
+                yield f"{resource}: the snapshot at {timestamp=} has {state}, {expected=}"
 
 
 def check_transfer_sums(record: RunRecord) -> Iterator[str]:

@@ -34,12 +34,12 @@ def read_snapshot(gateway: Gateway, selection: Json, limit: int) -> Json | None:
 
 
 class SnapshotWorkload:
-    def __init__(self, workload: Workload) -> None:
-        self.workload = workload
+    def __init__(self, workload: Workload, wallet_count: int = 8, page_size: int = 3) -> None:
+        self.workload, self.page_size = workload, page_size
         self.wallets = [
-            f"{zone}{WALLET_MARKER}{number}-{workload.run_id}"
+            workload.format_resource(zone, "wallet", number)
             for zone in workload.zones
-            for number in range(2)
+            for number in range(wallet_count // len(workload.zones))
         ]
 
     def list_steps(self) -> list[Step]:
@@ -65,11 +65,11 @@ class SnapshotWorkload:
             {"resources": self.wallets} if generator.random() < 0.6 else {"prefix": prefix}
         )
         gateway = generator.choice(self.workload.gateways)
-        read_snapshot(gateway, selection, generator.choice([3, 10000]))
+        read_snapshot(gateway, selection, generator.choice([self.page_size, 10000]))
 
     def run_watch(self, generator: random.Random) -> None:
         """Continues a terminal's snapshot in two streams, each through any gateway."""
-        terminal = generator.choice(self.workload.streams).terminal
+        terminal = generator.choice(self.workload.streams).selection
         gateways = generator.choices(self.workload.gateways, k=3)
         if snapshot := read_snapshot(gateways[0], {"prefix": f"{terminal}/"}, 10000):
             stream = EffectStream(terminal, [], "snapshot_stream")

@@ -2,9 +2,21 @@
 
 import unittest
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 from check_report import CHECKS
+from rate_checks import compute_rates
+from sample_peak_runs import (
+    SOURCE_GROUP,
+    TARGET_GROUP,
+    ExecutedRun,
+    MovedRun,
+    OpenLoopRun,
+    ReplannedRun,
+    WatchedRun,
+    build_window_effect,
+)
 from sample_runs import (
     ACCOUNT,
     CERTIFICATE,
@@ -52,6 +64,7 @@ ALTERATIONS: Alterations[SampleRun] = [
     ("P3 effect_streams", lambda run: run.calls[-1].update(start_us=11, end_us=12)),
     ("P4 commit_order", lambda run: run.entries[1].update(commit_timestamp=9)),
     ("P4 commit_order", lambda run: run.entries[1].update(version=3)),
+    ("P4 unique_timestamps", lambda run: run.debit["response"].update(commit_timestamp=10)),
     ("P4 feasibility", lambda run: run.entries[1]["effects"][0].update(amount=-11)),
     ("P4 read_freshness", lambda run: run.state.update(version=1, balance=10)),
     ("P4 read_freshness", lambda run: run.page.pop()),
@@ -154,6 +167,71 @@ RESTORED_ALTERATIONS: Alterations[RestoredRun] = [
     ("P5 suspension", lambda run: run.read.update(start_us=220, end_us=225)),
     ("P5 suspension", lambda run: run.refused_read["response"].update(code="UNAVAILABLE")),
 ]
+WATCH_ALTERATIONS: Alterations[WatchedRun] = [
+    ("P3 prefix_streams", lambda run: run.streamed.pop()),
+    ("P3 prefix_streams", lambda run: run.streamed.insert(1, run.streamed[1])),
+    ("P3 prefix_streams", lambda run: run.stream.update(prefix="T01/quay-1/")),
+    ("P3 watches", lambda run: run.watch.update(prefix="T01/quay-1/")),
+    ("P3 watches", lambda run: run.watched.insert(0, run.deliveries[0])),
+    ("P3 watches", lambda run: run.watched.pop(0)),
+    ("P3 watches", lambda run: run.watched.pop(1)),
+    ("P3 watches", lambda run: run.watched.append(run.watched[-1])),
+    ("P3 watches", lambda run: run.watched[1]["effects"][0].update(amount=1)),
+    ("P3 watches", lambda run: run.continued.insert(0, run.deliveries[0])),
+    ("P3 watches", lambda run: run.continued.pop(0)),
+]
+INFEASIBLE_EFFECTS = [
+    build_window_effect("acquire_lease", 39, 45, holder="other"),
+    build_window_effect("block_resource", 30, 40),
+    build_window_effect("unblock_resource", 30, 39),
+    build_window_effect("release_lease", 10, 19, holder="vessel"),
+]
+REPLANNING_ALTERATIONS: Alterations[ReplannedRun] = [
+    *(
+        ("P4 feasibility", partial(ReplannedRun.commit_effect, start_us=130, effect=effect))
+        for effect in INFEASIBLE_EFFECTS
+    ),
+    ("P3 read_values", lambda run: run.blocked_state.update(blocked_windows=[])),
+    ("P3 free_windows", lambda run: run.windows[0].update(end=40)),
+    ("P3 free_windows", lambda run: run.windows.insert(0, {"start": 5, "end": 10})),
+    ("P3 free_windows", lambda run: run.search["response"].update(resources=[])),
+    ("P3 holder_leases", lambda run: run.leases.clear()),
+    ("P3 holder_leases", lambda run: run.holder_search["query"].update(holder="other")),
+    ("P3 holder_leases", lambda run: run.holder_search["response"].update(snapshot_timestamp=99)),
+    ("P1 effect_lookups", lambda run: run.outcome["effects"][0].update(end=21)),
+    ("P1 effect_lookups", lambda run: run.outcome.update(is_compensated=True)),
+]
+EXECUTION_ALTERATIONS: Alterations[ExecutedRun] = [
+    ("P3 command_starts", lambda run: run.executions.append(run.lift | {"token": [0, 2]})),
+    ("P3 command_starts", lambda run: run.lift.update(command="uncommitted")),
+    ("P3 command_starts", lambda run: run.lift.update(time_us=99)),
+    ("P4 command_order", lambda run: run.lift.update(time_us=131)),
+    ("P4 command_order", lambda run: run.lower.update(instance="consumer-2")),
+    ("P2 command_results", lambda run: run.lower_report.update(state="EXECUTED", result="second")),
+    ("P2 command_results", lambda run: run.lower_report.update(state="UNKNOWN", result="second")),
+    ("P2 command_results", lambda run: run.early_report.update(state="FAILED", result="first")),
+    ("P2 command_results", lambda run: run.lift_report.update(state="REFUSED")),
+    ("P2 command_results", lambda run: run.executions.remove(run.lift)),
+    ("P2 command_results", lambda run: run.add_observation("lift", 180, "PENDING", "")),
+    ("P2 command_results", ExecutedRun.replace_definite_result),
+    ("P5 command_progress", lambda run: run.lift_report.update(state="PENDING")),
+    ("P5 command_progress", lambda run: run.executions.remove(run.lift)),
+]
+MOVE_ALTERATIONS: Alterations[MovedRun] = [
+    ("P1 zone_owners", lambda run: run.moved["response"]["certificate"].update(group=SOURCE_GROUP)),
+    ("P1 zone_owners", lambda run: run.debit["response"]["certificate"].update(group=TARGET_GROUP)),
+    ("P1 zone_owners", lambda run: run.deliveries[0].update(group=SOURCE_GROUP)),
+    ("P1 choice", lambda run: run.move.update(target=TARGET_GROUP + 1)),
+    (
+        "P3 deliveries",
+        lambda run: run.deliveries.insert(0, run.deliveries[-1] | {"group": TARGET_GROUP}),
+    ),
+    ("P5 moved_zones", lambda run: run.deliveries.pop(0)),
+]
+RATE_ALTERATIONS: Alterations[OpenLoopRun] = [
+    ("offered_rate", lambda run: run.calls.remove(run.rejected)),
+    ("offered_rate", lambda run: run.rejected.update(start_us=2 * 10**6)),
+]
 
 
 class CheckTests(unittest.TestCase):
@@ -173,6 +251,23 @@ class CheckTests(unittest.TestCase):
         self.assert_alterations_fail(SnapshotRun, SNAPSHOT_ALTERATIONS)
         self.assert_alterations_fail(PrunedRun, PRUNED_ALTERATIONS)
         self.assert_alterations_fail(RestoredRun, RESTORED_ALTERATIONS)
+        self.assert_alterations_fail(WatchedRun, WATCH_ALTERATIONS)
+        self.assert_alterations_fail(ReplannedRun, REPLANNING_ALTERATIONS)
+        self.assert_alterations_fail(ExecutedRun, EXECUTION_ALTERATIONS)
+        self.assert_alterations_fail(MovedRun, MOVE_ALTERATIONS)
+        self.assert_alterations_fail(OpenLoopRun, RATE_ALTERATIONS)
+
+    def test_achieved_rate_excludes_outcomes_after_the_load(self) -> None:
+        run = OpenLoopRun()
+        run.rejected["end_us"] = run.load["end_us"]
+        rates = compute_rates(run.build_record())
+        self.assertEqual((rates["offered"], rates["achieved"]), (3, 2))
+
+    def test_stale_instance_may_start_a_claimed_command_late(self) -> None:
+        run = ExecutedRun()
+        run.lift.update(time_us=131)
+        run.lower.update(instance="consumer-2", token=[0, 2])
+        self.assertEqual(run.find_violations("P4 command_order"), [])
 
     def test_infeasible_hint_needs_a_balance_that_overflows(self) -> None:
         """The balance becomes 10 between 10 and 15 us, and 6 between 20 and 25 us."""
@@ -223,6 +318,11 @@ class CheckTests(unittest.TestCase):
             *SNAPSHOT_ALTERATIONS,
             *PRUNED_ALTERATIONS,
             *RESTORED_ALTERATIONS,
+            *WATCH_ALTERATIONS,
+            *REPLANNING_ALTERATIONS,
+            *EXECUTION_ALTERATIONS,
+            *MOVE_ALTERATIONS,
+            *RATE_ALTERATIONS,
         ]
         self.assertEqual({name for name, _ in alterations} | {"P2 certificates"}, set(CHECKS))
 

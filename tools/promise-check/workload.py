@@ -10,7 +10,7 @@ from functools import partial
 
 from effect_stream import EffectStream
 from recording_client import CommandLineClient, Gateway
-from reference_model import Effects, Json, ResourceState, compute_branch_id, parse_state
+from reference_model import Effects, Json, ResourceState, parse_state
 
 PLANNER_COUNT = 32
 READER_COUNT = 8
@@ -57,7 +57,10 @@ class Workload:
 
     def draw_resource(self, generator: random.Random, zones: list[str], kind: str) -> str:
         number = generator.choices(range(4), [8, 4, 2, 1])[0]
-        return f"{generator.choice(zones)}/{kind}-{number}-{self.run_id}"
+        return self.format_resource(generator.choice(zones), kind, number)
+
+    def format_resource(self, zone: str, kind: str, number: int) -> str:
+        return f"{zone}/{kind}-{number}-{self.run_id}"
 
     def draw_effects(self, generator: random.Random, zones: list[str]) -> Effects:
         tag = f"{generator.getrandbits(64):x}"
@@ -100,11 +103,15 @@ class Workload:
     def draw_name(self, generator: random.Random) -> str:
         return f"{self.run_id}-{generator.getrandbits(48):x}"
 
-    def draw_decision(self, generator: random.Random) -> Json:
+    def draw_unshared_decision(self, generator: random.Random) -> Json:
+        """No other client looks this decision up, or compensates it."""
         name = self.draw_name(generator)
         granularity = self.cluster.get("settings", {}).get("date_granularity_seconds", 86400)
         date = int(time.time()) // granularity * granularity
-        decision = {"home": generator.choice(self.zones), "date": date, "name": name}
+        return {"home": generator.choice(self.zones), "date": date, "name": name}
+
+    def draw_decision(self, generator: random.Random) -> Json:
+        decision = self.draw_unshared_decision(generator)
         self.recent_decisions.append(decision)
         return decision
 
@@ -117,9 +124,11 @@ class Workload:
             launch = gateway.call_decision("launch", decision, branches=branches)
             time.sleep(generator.choice([0, 0.02, 0.1, 0.6]))
             if launch["status"] == 200:
-                ranking = generator.sample(branches, generator.randint(1, len(branches)))
-                ids = [compute_branch_id(self.cluster, decision, b["effects"]) for b in ranking]
-                fields = {"branch_ids": ids, "ranking": ranking}
+                # A zone move changes the ids. The checks compute the winner's id themselves.
+                hints = launch["response"]["branches"]
+                order = generator.sample(range(len(branches)), generator.randint(1, len(branches)))
+                ids = [hints[index]["branch_id"] for index in order]
+                fields = {"branch_ids": ids, "ranking": [branches[index] for index in order]}
         for _ in range(generator.choice([1, 3, 6])):
             timeout_ms = generator.choice(TIMEOUTS_MS)
             fields["certificate_format"] = generator.choice([1, 2])
