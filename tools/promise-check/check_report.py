@@ -139,6 +139,7 @@ def count_coverage(record: RunRecord) -> Json:
             for call in load_calls
         ),
         "deliveries": len(record.final_state["deliveries"]),
+        "skipped_commands": len(record.final_state.get("skipped_commands", [])),
         "stream_events": len(record.select_calls("stream")),
         "snapshots": len(snapshot_checks.list_snapshots(record)),
         "snapshot_stream_events": len(record.select_calls("snapshot_stream")),

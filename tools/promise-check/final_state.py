@@ -16,6 +16,7 @@ from run_record import resolve_implicit_dates, should_retry
 
 PROGRESS_TIMEOUT_SECONDS = 120
 COMPENSATION_TIMEOUT_SECONDS = 20
+LEDGER_ROW_TYPES = ("delivery", "skipped_command")
 
 
 def list_resources(calls: list[Json]) -> list[str]:
@@ -26,10 +27,12 @@ def list_resources(calls: list[Json]) -> list[str]:
     )
 
 
-def read_ledger_record(directory: Path, group: int) -> list[Json]:
+def read_ledger_record(
+    directory: Path, group: int, row_types: tuple[str, ...] = ("delivery",)
+) -> list[Json]:
     result = run_command("external", "record", "--directory", directory, "--group", group)
     rows = parse_json_lines(result.stdout)
-    return [row | {"group": group} for row in rows if row["type"] == "delivery"]
+    return [row | {"group": group} for row in rows if row["type"] in row_types]
 
 
 class FinalStateCollector:
@@ -77,20 +80,26 @@ class FinalStateCollector:
             next_version = page["next_version"]
         return entries
 
-    def read_deliveries(self, groups: list[int], histories: dict[str, list[Json]]) -> list[Json]:
-        """Polls the records until they have the last version in `histories`, or the deadline."""
-        expected = {(resource, len(entries)) for resource, entries in histories.items() if entries}
+    def read_ledger_rows(self, groups: list[int], histories: dict[str, list[Json]]) -> Json:
+        """Polls the records until they have the last entry of each history, or the deadline."""
+        expected = {(r, each[-1]["commit_timestamp"]) for r, each in histories.items() if each}
+        read_rows = partial(read_ledger_record, self.directory, row_types=LEDGER_ROW_TYPES)
         while True:
             with ThreadPoolExecutor() as pool:
-                records = pool.map(partial(read_ledger_record, self.directory), groups)
-            rows = [
+                rows = list(chain.from_iterable(pool.map(read_rows, groups)))
+            skipped = [row for row in rows if row["type"] == "skipped_command"]
+            deliveries = [
                 row
-                for row in chain.from_iterable(records)
-                if any(effect["resource"] in histories for effect in row["effects"])
+                for row in rows
+                if any(effect["resource"] in histories for effect in row.get("effects", []))
             ]
-            delivered = {(e["resource"], e["version"]) for row in rows for e in row["effects"]}
-            if expected <= delivered or time.monotonic() > self.deadline:
-                return rows
+            recorded = {(row["resource"], row["commit_timestamp"]) for row in skipped} | {
+                (e["resource"], row["commit_timestamp"])
+                for row in deliveries
+                for e in row["effects"]
+            }
+            if expected <= recorded or time.monotonic() > self.deadline:
+                return {"deliveries": deliveries, "skipped_commands": skipped}
             time.sleep(1)
 
     def drain_stream(self, stream: EffectStream, histories: dict[str, list[Json]]) -> None:
@@ -133,14 +142,14 @@ class FinalStateCollector:
         for prefix in sorted({call["prefix"] for call in calls if call["kind"] == "prefix_stream"}):
             self.drain_stream(EffectStream(prefix, calls, "prefix_stream"), histories)
         groups = {find_group(cluster, resource) for resource in resources} | self.added_groups
-        deliveries = self.read_deliveries(sorted(groups), histories)
+        ledger_rows = self.read_ledger_rows(sorted(groups), histories)
         self.read_command_states(output_directory)
         final_state = {
             "cluster": cluster,
             "operator_directory": str(operator_directory.resolve()),
             "start_us": start_us,
             "histories": histories,
-            "deliveries": deliveries,
+            **ledger_rows,
             "commands": {
                 name: record_command(*name.split(), "--directory", self.directory)
                 for name in ("external status", "audit")

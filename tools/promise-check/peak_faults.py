@@ -90,7 +90,7 @@ class ShardFaults(PeakFaults):
         consumer = self.cluster.consumers[shard]
         options = ["--directory", self.cluster.directory, "--index", consumer["index"]]
         options += ["--group", ",".join(map(str, consumer["groups"])), "--commands", "skip"]
-        with self.record_fault(kind, members=[shard]) as fault:
+        with self.record_fault(kind, members=[shard], skips_commands=True) as fault:
             fault["outputs"] = self.repeat_command("external", "recover", *options)
         self.cluster.start_members([shard])
 

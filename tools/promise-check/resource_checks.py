@@ -41,8 +41,24 @@ def check_read_values(record: RunRecord) -> Iterator[str]:
             yield f"{call['resource']}: the page at {call['start_us']} differs from the final one"
 
 
+def list_skipped_commands(record: RunRecord) -> frozenset[tuple[str, int]]:
+    """Returns the resource and timestamp of each command that `external recover` has skipped.
+
+    A recovery may skip only commands that a client had tried to commit before its end.
+    """
+    end_us = max((f["end_us"] for f in record.faults if f.get("skips_commands")), default=0)
+    return frozenset(
+        (row["resource"], row["commit_timestamp"])
+        for row in record.final_state.get("skipped_commands", [])
+        if record.get_request_time(record.winners.get(row["name"], {}).get("branch_id", ""))
+        < end_us
+    )
+
+
 def check_deliveries(record: RunRecord) -> Iterator[str]:
-    return compare_deliveries(record, record.final_state["deliveries"])
+    return compare_deliveries(
+        record, record.final_state["deliveries"], "", list_skipped_commands(record)
+    )
 
 
 def list_stream_rows(events: list[Json]) -> list[Json]:
@@ -62,7 +78,12 @@ def check_effect_streams(record: RunRecord) -> Iterator[str]:
     return compare_deliveries(record, rows)
 
 
-def compare_deliveries(record: RunRecord, rows: list[Json], prefix: str = "") -> Iterator[str]:
+def compare_deliveries(
+    record: RunRecord,
+    rows: list[Json],
+    prefix: str = "",
+    skipped: frozenset[tuple[str, int]] = frozenset(),
+) -> Iterator[str]:
     """`rows` has exactly the committed effects of `prefix`, in order and never early.
 
     The external service's rows have a `group`. A moved zone's order spans several such records.
@@ -80,6 +101,7 @@ def compare_deliveries(record: RunRecord, rows: list[Json], prefix: str = "") ->
             effect | {key: entry[key] for key in ("branch_id", "commit_timestamp", "version")}
             for entry in record.histories.get(resource, [])
             for effect in select_writes(entry["effects"])
+            if "command" not in effect or (resource, entry["commit_timestamp"]) not in skipped
         ]
         if not resource.startswith(prefix):
             yield f"{resource} is outside {prefix=}"

@@ -82,13 +82,22 @@ class ReplannedRun(SampleRun):
 
 
 class ExecutedRun(SampleRun):
-    """Adds the commands lift and lower. The second is `UNKNOWN`, and then gets two reports."""
+    """Adds the commands lift and lower. The second is `UNKNOWN`, and then gets two reports.
+
+    A recovery of the ledger shard skips the second.
+    """
 
     def __init__(self) -> None:
         super().__init__()
         for start_us, text in ((100, "lift"), (110, "lower")):
             effect = COMMAND | {"resource": ACCOUNT, "command": text}
             self.calls.append(self.apply_commit(build_decision(text), start_us, [effect]))
+        self.skipped_delivery = self.deliveries.pop()
+        self.skipped_commands.append(
+            {"name": "lower", "resource": ACCOUNT, "commit_timestamp": 110}
+        )
+        self.recovery = {"kind": "wipe_shard_disk", "skips_commands": True, "end_us": 120}
+        self.faults.append(self.recovery)
         self.lift = self.add_execution("start", "lift", 120, "EXECUTED", "handler")
         self.lower = self.add_execution("start", "lower", 130, "UNKNOWN", "handler")
         self.add_execution("report", "lower", 140, "FAILED", "first")

@@ -67,6 +67,7 @@ class SampleRun:
         self.calls.append(build_call("stream", 60, {"branches": self.deliveries}))
         self.faults: list[Json] = []
         self.executions: list[Json] = []
+        self.skipped_commands: list[Json] = []
         self.audit = {"exit_code": 0, "output": ""}
 
     def apply_commit(self, decision: Json, start_us: int, effects: Effects) -> Json:
@@ -89,6 +90,7 @@ class SampleRun:
             "cluster": CLUSTER,
             "histories": {ACCOUNT: self.entries},
             "deliveries": self.deliveries,
+            "skipped_commands": self.skipped_commands,
             "commands": {"audit": self.audit},
         }
         return RunRecord(self.calls, self.faults, final_state, self.executions)
