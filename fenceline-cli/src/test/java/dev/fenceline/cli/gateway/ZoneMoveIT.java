@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
@@ -23,6 +25,7 @@ import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.ResourceQuery;
@@ -111,8 +114,10 @@ class ZoneMoveIT {
               .orElseThrow()
               .substring("id: ".length());
       commitBranch("before");
+      ObjectNode launchedCommit = launchOverHttp();
       moveZoneWithDelayedEnd();
 
+      checkRetryWithLaunchedIds(launchedCommit);
       checkFirstOutcome(early);
       Outcome.Committed late = (Outcome.Committed) launched.commit(launched.getBranchIds()).join();
       assertThat(late.groups()).containsExactly(0, 1);
@@ -179,6 +184,26 @@ class ZoneMoveIT {
           .until(() -> ledger.readResource(query).join().getVersion() == expectedVersion);
     }
     move.join();
+  }
+
+  /** Returns the request that commits the launch. */
+  private ObjectNode launchOverHttp() throws IOException {
+    ObjectNode commit = Json.MAPPER.createObjectNode().put("home", ZONE).put("name", "by-id");
+    ObjectNode launch = commit.deepCopy();
+    var line = new Effect.PostLedgerLine(ZONE + "/by-id", 1, 0, "");
+    launch.putArray("branches").addObject().set("effects", EffectJson.formatEffects(List.of(line)));
+    commit
+        .putArray("branch_ids")
+        .add(gateway.postJson("/v1/decisions/launch", launch, 200).at("/branches/0/branch_id"));
+    return commit;
+  }
+
+  private void checkRetryWithLaunchedIds(ObjectNode commit) throws IOException {
+    JsonNode winnerId = gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id");
+    assertThat(winnerId).isNotEqualTo(commit.at("/branch_ids/0"));
+    JsonNode retry = gateway.postJson("/v1/decisions/commit", commit, 200);
+    assertThat(retry.get("branch_id")).isEqualTo(winnerId);
+    assertThat(retry.get("branch_index")).isEqualTo(IntNode.valueOf(0));
   }
 
   private void moveZone(int target) {

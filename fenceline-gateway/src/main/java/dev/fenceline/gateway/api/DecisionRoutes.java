@@ -41,6 +41,7 @@ public final class DecisionRoutes {
   private final LedgerClient ledger;
   private final LaunchRegistry launches;
   private final BranchLog branchLog;
+  private final WinnerAliases aliases = new WinnerAliases();
 
   /** {@code client} must complete its futures on the thread of {@code scheduler}. */
   public DecisionRoutes(
@@ -222,7 +223,13 @@ public final class DecisionRoutes {
     // The request's kind of date names the decision. Two implicit dates can differ.
     DecisionId commitId =
         launch.getId().isDateImplicit() && id.isDateImplicit() ? launch.getId() : id;
-    return launches.trackCommit(launch, launch.commit(commitId, ranking, timeout, format));
+    return launches
+        .trackCommit(launch, launch.commit(commitId, ranking, timeout, format))
+        .thenApply(
+            outcome -> {
+              aliases.addOutcome(ranking, outcome);
+              return outcome;
+            });
   }
 
   /** Answers the retry of a commit whose launch has ended. The first call may have succeeded. */
@@ -250,7 +257,7 @@ public final class DecisionRoutes {
    * under another id.
    */
   private Outcome applyRanking(DecisionId id, List<BranchId> ranking, Outcome.Certified recorded) {
-    Outcome outcome = recorded.applyRanking(ranking);
+    Outcome outcome = recorded.applyRanking(aliases.resolveIds(ranking));
     if (outcome instanceof Outcome.Conflict(var winner)
         && (id.isDateImplicit() || !client.getConfig().getShardMap().moves().isEmpty())) {
       throw new Problem(

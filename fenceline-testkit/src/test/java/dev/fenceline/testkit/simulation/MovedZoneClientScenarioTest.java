@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
@@ -8,6 +9,8 @@ import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.PageRequest;
 import dev.fenceline.client.ReadSnapshot;
@@ -25,6 +28,7 @@ import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
@@ -44,10 +48,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What clients do at each step of a move of zone 0 to group 1, whose operator stops at the seal.
@@ -66,9 +72,13 @@ final class MovedZoneClientScenarioTest {
     startCluster(0);
   }
 
-  /** The default monitor expects the operator's own procedure. */
   private void startCluster(int executorCount) {
-    scenario = new Scenario(ClusterPlan.createDefault(2), executorCount);
+    startCluster(ClusterPlan.createDefault(2), executorCount);
+  }
+
+  /** The default monitor expects the operator's own procedure. */
+  private void startCluster(ClusterPlan plan, int executorCount) {
+    scenario = new Scenario(plan, executorCount);
     cluster = scenario.cluster;
     operator = new MembershipOperator(cluster);
     cluster
@@ -128,6 +138,65 @@ final class MovedZoneClientScenarioTest {
   }
 
   @Test
+  void returnsOwnWinnerWhosePartsAMoveMergesBeyondTheLimit() {
+    Outcome.Committed first = scenario.awaitCommit(startCommit(0, "call", createLargeBranch()));
+    freezeZone(2_000);
+    sealZone();
+    assertThat(commitLine("after").groups()).containsExactly(1);
+
+    Outcome.Committed retry = scenario.awaitCommit(startCommit(0, "call", createLargeBranch()));
+    assertThat(retry.branchId()).isEqualTo(first.branchId());
+    assertThat(retry.branchIndex()).hasValue(0);
+    assertThatThrownBy(() -> scenario.awaitResult(startCommit(0, "new", createLargeBranch())))
+        .cause()
+        .isInstanceOfSatisfying(
+            FencelineException.class,
+            failure ->
+                assertThat(failure.getCode()).isEqualTo(FencelineException.Code.INVALID_ARGUMENT));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A compensation has one part for each group",
+      withExceptions = CompletionException.class)
+  void compensatesPartsThatAMoveMergesBeyondTheLimit() {
+    scenario.awaitCommit(startCommit(0, "call", createLargeBranch()));
+    freezeZone(2_000);
+    sealZone();
+    commitLine("after");
+
+    assertThat(scenario.awaitResult(getClient(0).compensate(Scenario.createId("call"))).status())
+        .isEqualTo(Compensation.Status.REVERSED);
+  }
+
+  @Test
+  void continuesAHistoryAfterTheVersionsThatTheSourceHasPruned() {
+    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.RETENTION_SECONDS, 20), 0);
+    commitLine("first");
+    commitLine("second");
+    freezeZone(2_000);
+    sealZone();
+    String sourceZone = findOtherSourceZone();
+    for (int index = 0; index < 30; index++) {
+      Branch line = Branch.of(new Effect.PostLedgerLine(sourceZone + "/account", 1, 0, ""));
+      scenario.awaitCommit(
+          getClient(0)
+              .commit(getClient(0).createDecisionId(sourceZone, "filler-" + index), List.of(line)));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    for (String name : List.of("third", "fourth")) {
+      scenario.awaitCommit(
+          getClient(0)
+              .commit(getClient(0).createDecisionId(ZONE, name), List.of(createLine(name))));
+    }
+
+    HistoryPage page = scenario.awaitResult(getClient(0).readHistory(ACCOUNT, 1, 1));
+    assertThat(page.prunedVersion()).isEqualTo(2);
+    assertThat(page.entries()).extracting(HistoryPage.Entry::version).containsExactly(3L);
+    assertThat(page.hasMore()).isTrue();
+  }
+
+  @Test
   void addsNoEqualBranchAfterMove() {
     Branch branch = Scenario.createLease("vessel", 0, 1);
     Decision launched = getClient(0).launch(Scenario.createId("call"), List.of(branch));
@@ -161,14 +230,9 @@ final class MovedZoneClientScenarioTest {
 
   @Test
   void repeatsTheOrderOfReversingEffectsAfterMove() {
-    String other =
-        Stream.of("T01/bank-0", "T01/bank-1")
-            .filter(zone -> cluster.getConfig().getGroup(zone) == 0)
-            .findFirst()
-            .orElseThrow();
     Branch transfer =
         Branch.of(
-            new Effect.PostLedgerLine(other + "/account", 1, 0, ""),
+            new Effect.PostLedgerLine(findOtherSourceZone() + "/account", 1, 0, ""),
             new Effect.PostLedgerLine(ACCOUNT, 1, 0, ""));
     scenario.awaitCommit(startCommit(0, "call", transfer));
     freezeZone(2_000);
@@ -397,6 +461,27 @@ final class MovedZoneClientScenarioTest {
 
   private FencelineClient getClient(int index) {
     return cluster.getCoordinator(index).getClient();
+  }
+
+  private String findOtherSourceZone() {
+    return Stream.of("T01/bank-0", "T01/bank-1")
+        .filter(zone -> cluster.getConfig().getGroup(zone) == 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Has about 48 KiB in each of the zones 0 and 1. */
+  private static Branch createLargeBranch() {
+    return new Branch(
+        IntStream.range(0, 100)
+            .<Effect>mapToObj(
+                index ->
+                    new Effect.PostLedgerLine(
+                        ClusterPlan.getZone(index % 2) + "/account-" + index,
+                        index + 1,
+                        0,
+                        "m".repeat(900)))
+            .toList());
   }
 
   private static Branch createLine(String memo) {

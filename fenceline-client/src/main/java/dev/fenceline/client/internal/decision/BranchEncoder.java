@@ -4,7 +4,6 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.AmbiguousNames;
 import dev.fenceline.protocol.InputRules;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -90,13 +89,38 @@ public final class BranchEncoder {
     return membership.getConfig().groupCount();
   }
 
+  /**
+   * A branch that exceeds a limit only since a zone move may have committed before it. It is
+   * encoded under an earlier map, so that its commit reads the outcome before it fails.
+   */
+  EncodedBranch encodeForCommit(DecisionKey decision, int homeGroup, Branch branch) {
+    try {
+      return encodeBranch(decision, homeGroup, branch);
+    } catch (IllegalArgumentException failure) {
+      ShardMap current = currentMap.get();
+      for (int version = current.getVersion() - 1; version >= 0; version--) {
+        ShardMap earlier = current.truncateTo(version);
+        try {
+          return encodeBranch(decision, earlier.getGroup(decision.getHome()), branch, earlier);
+        } catch (IllegalArgumentException invalid) {
+          // The branch cannot have committed under that version.
+        }
+      }
+      throw failure;
+    }
+  }
+
   EncodedBranch encodeBranch(DecisionKey decision, int homeGroup, Branch branch) {
+    return encodeBranch(decision, homeGroup, branch, currentMap.get());
+  }
+
+  private EncodedBranch encodeBranch(
+      DecisionKey decision, int homeGroup, Branch branch, ShardMap shardMap) {
     // A compensation repeats stored names and times.
     boolean isNewInput = !decision.getIsCompensation();
     if (isNewInput) {
       InputRules.throwIfPresent(InputRules.describeDecision(decision));
     }
-    ShardMap shardMap = currentMap.get();
     PartSplitter splitter = SPLITTER.get();
     splitter.clear();
     byte[] partIndexes = new byte[branch.effects().size()];
@@ -127,10 +151,7 @@ public final class BranchEncoder {
         new EncodedBranch(
             decision, splitter.createParts(partIndexes), partIndexes, shardMap.getVersion());
     encoded.hasAmbiguousCondition = hasAmbiguousCondition;
-    if (encoded.parts.size() == Limits.MAX_GROUPS_PER_ATTEMPT
-        && encoded.findPart(homeGroup) == null) {
-      throw createSpanException(homeGroup, branch);
-    }
+    encoded.checkSpan(homeGroup);
     return encoded;
   }
 
@@ -138,9 +159,7 @@ public final class BranchEncoder {
     BitSet groups = new BitSet();
     groups.set(homeGroup);
     branch.effects().forEach(effect -> groups.set(currentMap.get().getGroup(effect.resource())));
-    return new IllegalArgumentException(
-        "the branch and its home span %d groups; the limit is %d"
-            .formatted(groups.cardinality(), Limits.MAX_GROUPS_PER_ATTEMPT));
+    return EncodedBranch.createSpanException(groups.cardinality());
   }
 
   /** Returns the group of the zone in the first {@code length} elements of {@code name}. */

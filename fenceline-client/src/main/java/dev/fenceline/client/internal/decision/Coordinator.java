@@ -79,7 +79,7 @@ public final class Coordinator {
 
   public Decision launchDecision(DecisionId id, List<Branch> branches, DecisionListener listener) {
     LiveDecision decision = createDecision(id, listener);
-    List<EncodedBranch> encoded = encodeBranches(decision, branches);
+    List<EncodedBranch> encoded = encodeBranches(decision, branches, /* isCommit= */ false);
     dispatcher.execute(
         decisionPermits, Permits.NO_GROUP, () -> decision.open(encoded, decisionPermits));
     return new DecisionHandle(this, dispatcher, encoder, decision, encoded);
@@ -92,7 +92,8 @@ public final class Coordinator {
       CertificateFormat format,
       DecisionListener listener) {
     LiveDecision decision = createDecision(id, listener);
-    return startCommit(decision, id, encodeBranches(decision, branches), timeout, format);
+    return startCommit(
+        decision, id, encodeBranches(decision, branches, /* isCommit= */ true), timeout, format);
   }
 
   /**
@@ -209,13 +210,17 @@ public final class Coordinator {
         options.isSpeculationEnabled());
   }
 
-  private List<EncodedBranch> encodeBranches(LiveDecision decision, List<Branch> branches) {
+  private List<EncodedBranch> encodeBranches(
+      LiveDecision decision, List<Branch> branches, boolean isCommit) {
     DecisionHandle.checkBranchCount(branches.size());
     dispatcher.checkOpen();
     sessions.admitCall(decision.homeGroup);
     List<EncodedBranch> encoded = new ArrayList<>(branches.size());
     for (Branch branch : branches) {
-      encoded.add(encoder.encodeBranch(decision.key, decision.homeGroup, branch));
+      encoded.add(
+          isCommit
+              ? encoder.encodeForCommit(decision.key, decision.homeGroup, branch)
+              : encoder.encodeBranch(decision.key, decision.homeGroup, branch));
     }
     // A lower rank is rarely needed, so its groups must not spread their outage to the decision.
     for (EncodedBranch.Part part : encoded.get(0).parts) {

@@ -9,6 +9,7 @@ import dev.fenceline.client.Speculation;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.internal.group.GroupView;
 import dev.fenceline.client.internal.group.Submission;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
@@ -150,6 +151,19 @@ final class EncodedBranch {
       partIndexes[index] = (byte) effectsByGroup.headMap(groups[index]).size();
     }
     return new EncodedBranch(decision, parts, partIndexes, shardMap.getVersion());
+  }
+
+  void checkSpan(int homeGroup) {
+    int groupCount = parts.size() + (findPart(homeGroup) == null ? 1 : 0);
+    if (groupCount > Limits.MAX_GROUPS_PER_ATTEMPT) {
+      throw createSpanException(groupCount);
+    }
+  }
+
+  static IllegalArgumentException createSpanException(int groupCount) {
+    return new IllegalArgumentException(
+        "the branch and its home span %d groups; the limit is %d"
+            .formatted(groupCount, Limits.MAX_GROUPS_PER_ATTEMPT));
   }
 
   /** Returns whether {@code shardMap} routes each effect to the group of its part. */

@@ -29,7 +29,7 @@ final class LiveDecision {
   /** The map under which the home was routed. A branch can have another version. */
   private ShardMap shardMap;
 
-  /** Set if a move has merged parts into one that is too large. */
+  /** Set if a move has made a part too large, or a branch span too many groups. */
   @Nullable FencelineException routingFailure;
 
   /** Whether every branch is known to be routed by {@link #shardMap}. */
@@ -165,6 +165,8 @@ final class LiveDecision {
           .forEach(
               branch ->
                   moved.put(branch, EncodedBranch.splitEffects(key, branch.getEffects(), current)));
+      int currentHome = current.getGroup(key.getHome());
+      all.forEach(branch -> moved.getOrDefault(branch, branch).checkSpan(currentHome));
     } catch (IllegalArgumentException exception) {
       routingFailure =
           new FencelineException(

@@ -15,11 +15,13 @@ import java.util.concurrent.CompletableFuture;
 /** Reads one page of a resource's history, from the group that has given its first version. */
 final class HistoryReader {
   private final Operations operations;
+  private final ShardMap shardMap;
   private final HistoryQuery query;
   private final List<Integer> owners;
 
   HistoryReader(Operations operations, ShardMap shardMap, HistoryQuery query) {
     this.operations = operations;
+    this.shardMap = shardMap;
     this.query = query;
     this.owners = shardMap.listOwners(query.getResource());
   }
@@ -33,7 +35,7 @@ final class HistoryReader {
                 return CompletableFuture.completedFuture(result);
               }
               return startsAtQuery(answer)
-                  ? CompletableFuture.completedFuture(setHasMore(result, true))
+                  ? findLaterVersions(result, answer.getForeignVersion())
                   : readFormerOwners(
                           owners.stream()
                               .distinct()
@@ -58,11 +60,11 @@ final class HistoryReader {
                     : readFormerOwners(groups));
   }
 
-  /** A former owner does not know of the versions after its own. */
+  /** A group's page ends with its own versions, and a former owner knows of no later ones. */
   private CompletableFuture<QueryResult> findLaterVersions(QueryResult page, long foreignVersion) {
     HistoryAnswer answer = page.answer().getHistory();
     if (answer.getRecordsCount() == 0) {
-      return CompletableFuture.completedFuture(page);
+      return readAfterPruned(answer.getPrunedVersion());
     }
     long lastVersion = answer.getRecords(answer.getRecordsCount() - 1).getVersion();
     if (lastVersion < foreignVersion) {
@@ -72,6 +74,20 @@ final class HistoryReader {
             getOwner(), query.toBuilder().setFromVersion(lastVersion + 1).setLimit(1).build())
         .thenApply(result -> result.answer().getHistory())
         .thenApply(next -> setHasMore(page, startsAtQuery(next) || next.getForeignVersion() > 0));
+  }
+
+  /** Each group prunes by itself, so the next one may still have the following versions. */
+  private CompletableFuture<QueryResult> readAfterPruned(long prunedVersion) {
+    HistoryQuery rest = query.toBuilder().setFromVersion(prunedVersion + 1).build();
+    return new HistoryReader(operations, shardMap, rest)
+        .readPage()
+        .thenApply(
+            page -> {
+              Answer.Builder answer = page.answer().toBuilder();
+              HistoryAnswer.Builder history = answer.getHistoryBuilder();
+              history.setPrunedVersion(Math.max(prunedVersion, history.getPrunedVersion()));
+              return new QueryResult(answer.build(), page.certificate());
+            });
   }
 
   /** Returns whether the group has the first requested version, or has pruned it. */
