@@ -3,13 +3,13 @@ package dev.fenceline.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.crypto.Keyring.Domain;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import java.math.BigInteger;
 import java.nio.file.Files;

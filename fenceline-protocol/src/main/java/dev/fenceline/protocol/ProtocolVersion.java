@@ -1,6 +1,5 @@
 package dev.fenceline.protocol;
 
-import dev.fenceline.protocol.wire.ErrorCode;
 
 /**
  * The version of a cluster's frames, rules and files. The membership log holds it, and only the
@@ -82,13 +81,6 @@ public enum ProtocolVersion {
 
   public boolean isAtLeast(ProtocolVersion other) {
     return getNumber() >= other.getNumber();
-  }
-
-  /** Throws {@code UPGRADE_PENDING} if {@code feature} needs a later version than this one. */
-  public void checkFeature(String feature, ProtocolVersion required) throws RefusalException {
-    if (!isAtLeast(required)) {
-      throw new RefusalException(ErrorCode.UPGRADE_PENDING, required.describeRequirement(feature));
-    }
   }
 
   /** Returns the message of {@code UPGRADE_PENDING} for a feature that needs this version. */

@@ -19,8 +19,6 @@ public interface CertificateSource {
     void visitBranch(DecisionKey decision, ByteString branchId, List<Effect> effects);
   }
 
-  boolean isEmpty();
-
   void visitCertificates(CertificateVisitor visitor) throws IOException;
 
   void visitBranches(BranchVisitor visitor) throws IOException;

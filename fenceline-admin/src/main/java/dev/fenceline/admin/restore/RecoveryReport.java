@@ -79,11 +79,6 @@ public final class RecoveryReport implements Closeable {
     return files.values().stream().map(file -> file.head).toList();
   }
 
-  /** Returns the default instance if there is no plan. */
-  public RecoveryPlan getPlan() {
-    return plan;
-  }
-
   /** Lists the parts that the certified chains lack, repaired or not. */
   public List<PartStatus> listMissingParts() {
     return parts;
@@ -176,7 +171,8 @@ public final class RecoveryReport implements Closeable {
     applicationConsumers.forEach(
         consumer ->
             output.printf(
-                "  NOT ASKED: %s is an application and serves no record; it stops if it holds more than is imported%n",
+                "  NOT ASKED: %s is an application and serves no record; it stops if it holds more"
+                    + " than is imported%n",
                 consumer));
     Map<Boolean, List<String>> linesByIsRepaired =
         parts.stream()

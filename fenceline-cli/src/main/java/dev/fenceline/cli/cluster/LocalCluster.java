@@ -183,12 +183,6 @@ public final class LocalCluster implements AutoCloseable {
     return true;
   }
 
-  /** Stops {@code member} if it is running, starts it and waits until it is ready. */
-  public void restartMember(Principal member) throws IOException, InterruptedException {
-    stopMember(member);
-    start(List.of(member));
-  }
-
   /** Sends SIGKILL and waits for the exit. */
   public void killMember(Principal member) throws InterruptedException {
     kill(List.of(member));

@@ -31,7 +31,6 @@ public final class CertificateFiles implements CertificateSource {
       description = "Also use these certificates.")
   List<Path> certificateFiles = new ArrayList<>();
 
-  @Override
   public boolean isEmpty() {
     return historyFiles.isEmpty() && certificateFiles.isEmpty();
   }

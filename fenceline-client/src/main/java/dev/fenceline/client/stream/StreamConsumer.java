@@ -11,7 +11,6 @@ import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.CommitProof;
-import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,11 +128,6 @@ public final class StreamConsumer implements Endpoint {
     if (stream != null) {
       stream.onFork(fork.formatAlarm());
     }
-  }
-
-  /** Verifies received evidence, and stops the stream of the group that it names. */
-  public void observeEvidence(Evidence evidence) {
-    context.forkDetector().observeEvidence(evidence);
   }
 
   void checkGroup(int group) {

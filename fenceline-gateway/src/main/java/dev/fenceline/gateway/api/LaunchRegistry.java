@@ -181,10 +181,6 @@ final class LaunchRegistry {
         });
   }
 
-  boolean hasRunningCommit(Decision launch) {
-    return runningCommitCounts.containsKey(launch);
-  }
-
   /** Lets new launches replace one that is kept only for the retry of its commit. */
   void markEvictable(Decision launch) {
     if (usages.containsKey(launch)) {
@@ -229,7 +225,8 @@ final class LaunchRegistry {
       throw new Problem(
           409,
           "NOT_LAUNCHED",
-          "the decision was launched more than once, possibly by another planner; pass the launch_id of your launch");
+          "the decision was launched more than once, possibly by another planner; pass the"
+              + " launch_id of your launch");
     }
     return launches.stream().findFirst().map(this::markSelected);
   }

@@ -2,8 +2,8 @@ package dev.fenceline.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.engine.block.BlockOutput;
-import dev.fenceline.protocol.runtime.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;

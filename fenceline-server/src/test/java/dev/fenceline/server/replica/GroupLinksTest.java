@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.wire.Frame;
 import java.util.List;
 import java.util.Map;

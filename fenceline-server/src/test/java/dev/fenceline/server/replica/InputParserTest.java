@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
@@ -13,7 +14,6 @@ import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.Request;

@@ -2,7 +2,7 @@ package dev.fenceline.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fenceline.protocol.runtime.ManualScheduler;
+import dev.fenceline.doubles.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

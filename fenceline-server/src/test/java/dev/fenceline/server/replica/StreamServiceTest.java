@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
@@ -13,7 +14,6 @@ import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;

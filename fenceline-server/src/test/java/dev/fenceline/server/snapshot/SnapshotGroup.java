@@ -2,6 +2,7 @@ package dev.fenceline.server.snapshot;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.doubles.RecordingConnection;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
@@ -11,7 +12,6 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.runtime.ManualScheduler;
 import dev.fenceline.protocol.runtime.Network;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;

@@ -31,10 +31,6 @@ public record CheckOptions(
     }
   }
 
-  public CheckOptions withSettleTimeout(Duration value) {
-    return new CheckOptions(value, shardIndex, shardCount, signatureInterval, threadCount);
-  }
-
   public CheckOptions withShard(int index, int count) {
     return new CheckOptions(settleTimeout, index, count, signatureInterval, threadCount);
   }

@@ -28,23 +28,9 @@ public final class Checker {
   private Checker() {}
 
   /**
-   * Checks all histories of a run.
+   * Checks one shard's histories against the groups that they touch, and the groups that it owns.
    *
    * @throws IOException if a history is malformed, or a group or the service does not answer
-   */
-  public static CheckReport checkCluster(
-      ClusterDirectory directory,
-      Principal principal,
-      List<Path> historyFiles,
-      CheckOptions options,
-      Consumer<String> progress)
-      throws IOException, InterruptedException {
-    return SummaryMerger.mergeSummaries(
-        List.of(checkShard(directory, principal, historyFiles, options, progress)));
-  }
-
-  /**
-   * Checks one shard's histories against the groups that they touch, and the groups that it owns.
    */
   public static CheckSummary checkShard(
       ClusterDirectory directory,

@@ -113,10 +113,6 @@ public record ClusterPlan(
     return !faultyCoordinator.isEmpty() && index == coordinatorCount - 1;
   }
 
-  ClusterConfig createConfig() {
-    return createConfig(1);
-  }
-
   ClusterConfig createConfig(int consumerCount) {
     List<Integer> groups = IntStream.range(0, groupCount).boxed().toList();
     Map<Principal, ClusterConfig.Member> members = new LinkedHashMap<>();

@@ -56,11 +56,6 @@ final class RestoreWorkload {
     }
 
     @Override
-    public boolean isEmpty() {
-      return certificates.isEmpty() && branches.isEmpty();
-    }
-
-    @Override
     public void visitCertificates(CertificateVisitor visitor) throws IOException {
       for (Certificate certificate : certificates) {
         visitor.visitCertificate("history", certificate);

@@ -125,7 +125,8 @@ final class OutageStudy {
         100 * study.computeShareAbove(Duration.ofHours(1)),
         study.reservationCount);
     System.out.printf(
-        "%d independent decisions: %d without an outcome after 500 ms; %d of %d winners wait for delivery on %d resources, until %d ms after the failure%n",
+        "%d independent decisions: %d without an outcome after 500 ms; %d of %d winners wait for"
+            + " delivery on %d resources, until %d ms after the failure%n",
         study.independentCount,
         study.delayedIndependentCount,
         study.waitingWinnerCount,
@@ -137,11 +138,6 @@ final class OutageStudy {
   double computeShareAbove(Duration limit) {
     return (double) latenciesNanos.stream().filter(nanos -> nanos > limit.toNanos()).count()
         / latenciesNanos.size();
-  }
-
-  /** Returns the reservations in the other groups at the end of the failure. */
-  int getReservationCount() {
-    return reservationCount;
   }
 
   private void runFailure(Failure failure, Duration duration) {

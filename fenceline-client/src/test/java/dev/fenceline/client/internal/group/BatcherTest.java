@@ -3,7 +3,7 @@ package dev.fenceline.client.internal.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.internal.call.Timing;
-import dev.fenceline.protocol.runtime.ManualScheduler;
+import dev.fenceline.doubles.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.protocol.Quorums;
-import dev.fenceline.protocol.runtime.ManualScheduler;
 import org.junit.jupiter.api.Test;
 
 final class GroupViewTest {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.call.Timing;
-import dev.fenceline.protocol.runtime.ManualScheduler;
+import dev.fenceline.doubles.ManualScheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

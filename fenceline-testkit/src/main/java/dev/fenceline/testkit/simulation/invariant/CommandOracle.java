@@ -59,10 +59,6 @@ public final class CommandOracle {
     results.put(id, result);
   }
 
-  public int getStartCount() {
-    return startTokens.size();
-  }
-
   /** Lists the commands of {@code chain}, which starts at the group's first block. */
   public static List<ChainCommand> listCommands(int group, List<BlockResults> chain) {
     List<CursorRange> abandoned = new ArrayList<>();

@@ -6,14 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class ViolationException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final Violations.Invariant invariant;
-
   ViolationException(Violations.Invariant invariant, String message, @Nullable Throwable cause) {
     super(invariant + ": " + message, cause);
-    this.invariant = invariant;
-  }
-
-  public Violations.Invariant getInvariant() {
-    return invariant;
   }
 }

@@ -44,10 +44,6 @@ final class SimulatedConnection implements Connection {
     return process;
   }
 
-  Host getPeerHost() {
-    return peer;
-  }
-
   @Nullable Pipe getOutput() {
     return output;
   }

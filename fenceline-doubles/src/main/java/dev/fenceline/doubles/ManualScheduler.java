@@ -1,5 +1,6 @@
-package dev.fenceline.protocol.runtime;
+package dev.fenceline.doubles;
 
+import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.Comparator;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
