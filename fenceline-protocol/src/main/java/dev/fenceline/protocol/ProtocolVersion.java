@@ -1,6 +1,5 @@
 package dev.fenceline.protocol;
 
-
 /**
  * The version of a cluster's frames, rules and files. The membership log holds it, and only the
  * operator raises it. A release runs its own version and the previous one. See docs/upgrades.md.

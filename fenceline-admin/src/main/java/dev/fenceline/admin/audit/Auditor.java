@@ -1,7 +1,6 @@
 package dev.fenceline.admin.audit;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.admin.receipt.OlderPins;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.GroupHead;
@@ -406,7 +405,7 @@ public final class Auditor {
     if (!status.hasHead() || !addProof(replica.toString(), status.getHead())) {
       return Optional.empty();
     }
-    Receipt head = parseReceipt(status.getHead());
+    Receipt head = Restores.parseFirstReceipt(status.getHead());
     heads.merge(
         head.getGroup(),
         head,
@@ -419,7 +418,8 @@ public final class Auditor {
     boolean isExpired = verifier.hasExpiredKeys(proof);
     if (isExpired) {
       warnings.accept(
-          "skipping the proofs of expired key sets, which cannot prove a fork; check them with `fenceline certificate verify`");
+          "skipping the proofs of expired key sets, which cannot prove a fork; check them with"
+              + " `fenceline certificate verify`");
     }
     return isExpired;
   }
@@ -446,17 +446,9 @@ public final class Auditor {
   }
 
   private static ChainComparison.Anchor createAnchor(String source, CommitProof verifiedProof) {
-    Receipt receipt = parseReceipt(verifiedProof);
+    Receipt receipt = Restores.parseFirstReceipt(verifiedProof);
     return new ChainComparison.Anchor(
         source, verifiedProof, receipt.getEpoch(), receipt.getSequence());
-  }
-
-  private static Receipt parseReceipt(CommitProof verifiedProof) {
-    try {
-      return Receipt.parseFrom(verifiedProof.getReceipts(0));
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("a verified receipt is malformed", exception);
-    }
   }
 
   private static List<Principal> listReplicas(int group) {

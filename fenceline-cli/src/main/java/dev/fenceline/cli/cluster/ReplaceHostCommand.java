@@ -4,6 +4,7 @@ import dev.fenceline.admin.membership.KeyRotation;
 import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.admin.receipt.ReceiptDownload;
 import dev.fenceline.cli.DirectoryOption;
+import dev.fenceline.cli.MemberPorts;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
@@ -17,8 +18,6 @@ import dev.fenceline.protocol.config.ReplacementSteps;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +38,8 @@ import picocli.CommandLine.Spec;
     name = "replace-host",
     sortOptions = false,
     description =
-        "Move a dead host's members to a new host with new keys, write its bundle, and wait until they are ready. Repeat it to continue after an interruption.")
+        "Move a dead host's members to a new host with new keys, write its bundle, and wait until"
+            + " they are ready. Repeat it to continue after an interruption.")
 final class ReplaceHostCommand implements Callable<Integer> {
   private static final int CONNECT_TIMEOUT_MS = 3_000;
 
@@ -75,13 +75,15 @@ final class ReplaceHostCommand implements Callable<Integer> {
   @Option(
       names = "--accept-receipt-gap",
       description =
-          "Expire a key set although some of its receipts were pruned or lost before they were saved. Certificates before the gap stop verifying.")
+          "Expire a key set although some of its receipts were pruned or lost before they were"
+              + " saved. Certificates before the gap stop verifying.")
   boolean acceptsReceiptGap;
 
   @Option(
       names = "--keep-keys",
       description =
-          "Change only the addresses, and wait for nothing, as for a group that needs a restore. The old host must stay off.")
+          "Change only the addresses, and wait for nothing, as for a group that needs a restore."
+              + " The old host must stay off.")
   boolean keepsKeys;
 
   @Option(
@@ -225,12 +227,15 @@ final class ReplaceHostCommand implements Callable<Integer> {
       if (member.role() == Principal.Role.REPLICA) {
         hasReceiptGap |= checkReplica(session, replacement, member);
       } else if (session.getConfig().listLedgerShards().contains(member)) {
-        checkStopped(member, isListening(session.getConfig().getMember(member)));
+        checkStopped(
+            member,
+            MemberPorts.isListening(session.getConfig().getMember(member), CONNECT_TIMEOUT_MS));
       }
     }
     checkUsage(
         hasReceiptGap == acceptsReceiptGap || members.size() < replacement.members().size(),
-        "every receipt that this replacement needs is saved; repeat it without --accept-receipt-gap");
+        "every receipt that this replacement needs is saved; repeat it without"
+            + " --accept-receipt-gap");
   }
 
   /**
@@ -275,15 +280,6 @@ final class ReplaceHostCommand implements Callable<Integer> {
       throw new ConfigException(
           "%s is running on %s. Stop it, copy its data directory to the new host, and run this command again. If the host is compromised, pass --discard-data, without --keep-keys"
               .formatted(member, oldHost));
-    }
-  }
-
-  private static boolean isListening(ClusterConfig.Member member) {
-    try (var socket = new Socket()) {
-      socket.connect(new InetSocketAddress(member.host(), member.port()), CONNECT_TIMEOUT_MS);
-      return true;
-    } catch (IOException _) {
-      return false;
     }
   }
 

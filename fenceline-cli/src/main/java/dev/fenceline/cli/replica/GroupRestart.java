@@ -1,5 +1,6 @@
 package dev.fenceline.cli.replica;
 
+import dev.fenceline.cli.MemberPorts;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
@@ -18,8 +19,6 @@ import dev.fenceline.server.storage.backup.RestartChoice;
 import dev.fenceline.server.storage.backup.RestartToken;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +53,8 @@ final class GroupRestart {
       names = "--accept-loss-after",
       paramLabel = "SEQUENCE",
       description =
-          "The last sequence that the restart keeps. It confirms that the replicas lose any later commit. Without it, the command names that sequence and changes nothing.")
+          "The last sequence that the restart keeps. It confirms that the replicas lose any later"
+              + " commit. Without it, the command names that sequence and changes nothing.")
   @Nullable Long acceptedSequence;
 
   @Option(
@@ -67,7 +67,8 @@ final class GroupRestart {
       names = "--token",
       paramLabel = "TOKEN",
       description =
-          "What the restore on the group's first host printed. It fixes the backup, the last kept sequence and the epoch.")
+          "What the restore on the group's first host printed. It fixes the backup, the last kept"
+              + " sequence and the epoch.")
   @Nullable String tokenText;
 
   /** What every host of the group restores. */
@@ -130,16 +131,19 @@ final class GroupRestart {
   private static String describeLoss(RestartChoice<Path> choice, @Nullable Long restorePoint) {
     if (restorePoint == null) {
       return choice.keepsPreparedBlocks()
-          ? "holds every certified commit unless more than 4 members are lost or lying, or its own replica has altered its state"
+          ? "holds every certified commit unless more than 4 members are lost or lying, or its own"
+                + " replica has altered its state"
           : "may lack later commits, because " + choice.lossCause();
     }
     String cause = "a signed restore has dropped its blocks after sequence=" + restorePoint;
     return choice.getKeptSequence() > 0 || restorePoint == 0
         ? cause
         : cause
-            + ". Its state cannot be rewound, so the group restarts empty, and only the external service's record, other groups and your files can rebuild it."
-            + " If that record is pruned or absent, the acceptance needs --ignore-unreachable, and the other leases, balances and outcomes are lost."
-            + " Prefer a backup from after that restore, or one with a checkpoint at or below that sequence";
+            + ". Its state cannot be rewound, so the group restarts empty, and only the external"
+            + " service's record, other groups and your files can rebuild it. If that record is"
+            + " pruned or absent, the acceptance needs --ignore-unreachable, and the other leases,"
+            + " balances and outcomes are lost. Prefer a backup from after that restore, or one"
+            + " with a checkpoint at or below that sequence";
   }
 
   private Selection findBackup(Map<Path, BackupManifest> backups, String text) throws IOException {
@@ -213,18 +217,9 @@ final class GroupRestart {
       throws IOException {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       Principal replica = Principal.ofReplica(group, index);
-      if (isListening(config.getMember(replica))) {
+      if (MemberPorts.isListening(config.getMember(replica), CONNECT_TIMEOUT_MS)) {
         throw new IOException(replica + " is running; stop all 7 replicas before " + option);
       }
-    }
-  }
-
-  private static boolean isListening(ClusterConfig.Member member) {
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(member.host(), member.port()), CONNECT_TIMEOUT_MS);
-      return true;
-    } catch (IOException exception) {
-      return false;
     }
   }
 }

@@ -3,13 +3,10 @@ package dev.fenceline.client.stream;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.BitSet;
@@ -167,7 +164,8 @@ final class Acknowledger {
       return;
     }
     awaitedReplicas.clear(replicaIndex);
-    if (!isCertified(reply)) {
+    Result result = context.verifyReply(group, reply);
+    if (!result.getAcknowledged().getBatchDigest().equals(reply.getBatchDigest())) {
       return;
     }
     confirmedSequence = sequence;
@@ -177,23 +175,6 @@ final class Acknowledger {
     nextSendTimeMs = context.getTimeMs() + INTERVAL_MS;
     while (!confirmations.isEmpty() && confirmations.firstKey() <= sequence) {
       confirmations.pollFirstEntry().getValue().complete(null);
-    }
-  }
-
-  private boolean isCertified(SubmitReply reply) {
-    try {
-      CertificateVerifier.CertifiedResult certified =
-          context
-              .verifier()
-              .verifyCertificate(
-                  CertificateVerifier.createCertificate(reply.getResults(0), reply.getProof()));
-      Receipt receipt = certified.receipt();
-      return receipt.getGroup() == group
-          && certified.result().getAcknowledged().getBatchDigest().equals(reply.getBatchDigest())
-          && Restores.findLoss(context.getHead(group), receipt.getEpoch(), receipt.getSequence())
-              == null;
-    } catch (InvalidCertificateException exception) {
-      return false;
     }
   }
 }

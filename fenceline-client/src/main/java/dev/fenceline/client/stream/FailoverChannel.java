@@ -6,14 +6,10 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.Batches;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
-import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.Frame;
-import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
@@ -85,7 +81,7 @@ public final class FailoverChannel {
       return;
     }
     pending.awaitedReplicas().clear(replica.index());
-    Result result = verifyReply(pending.group(), reply);
+    Result result = context.verifyReply(pending.group(), reply);
     if (result.getFailover().getBatchDigest().equals(digest)) {
       onStreamResult(result.getFailover());
     } else if (result.getRefused().getBatchDigest().equals(digest)) {
@@ -95,26 +91,6 @@ public final class FailoverChannel {
           .result()
           .completeExceptionally(
               new RefusalException(refusal.getCode(), Reason.fromRefusal(refusal)));
-    }
-  }
-
-  /** Returns the default instance unless the result is certified in the group's current history. */
-  private Result verifyReply(int group, SubmitReply reply) {
-    try {
-      CertificateVerifier.CertifiedResult certified =
-          context
-              .verifier()
-              .verifyCertificate(
-                  CertificateVerifier.createCertificate(reply.getResults(0), reply.getProof()));
-      Receipt receipt = certified.receipt();
-      return receipt.getGroup() == group
-              && Restores.findLoss(
-                      context.getHead(group), receipt.getEpoch(), receipt.getSequence())
-                  == null
-          ? certified.result()
-          : Result.getDefaultInstance();
-    } catch (InvalidCertificateException exception) {
-      return Result.getDefaultInstance();
     }
   }
 

@@ -5,15 +5,19 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.EvidenceVerifier;
 import dev.fenceline.protocol.evidence.ForkDetector;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +63,23 @@ record StreamContext(
       List<ByteString> ancestors =
           blocks.stream().limit(blocks.size() - 1L).map(StreamBlock::receiptBytes).toList();
       forkDetector.observeEvidence(EvidenceVerifier.createEvidence(previous, ancestors, proof));
+    }
+  }
+
+  /** Returns the default instance unless the result is certified in the group's current history. */
+  Result verifyReply(int group, SubmitReply reply) {
+    try {
+      CertificateVerifier.CertifiedResult certified =
+          verifier.verifyCertificate(
+              CertificateVerifier.createCertificate(reply.getResults(0), reply.getProof()));
+      Receipt receipt = certified.receipt();
+      return receipt.getGroup() == group
+              && Restores.findLoss(getHead(group), receipt.getEpoch(), receipt.getSequence())
+                  == null
+          ? certified.result()
+          : Result.getDefaultInstance();
+    } catch (InvalidCertificateException exception) {
+      return Result.getDefaultInstance();
     }
   }
 

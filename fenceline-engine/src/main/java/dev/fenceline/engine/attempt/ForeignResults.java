@@ -1,6 +1,5 @@
 package dev.fenceline.engine.attempt;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.group.GroupState;
 import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.engine.state.RowKey;
@@ -8,8 +7,8 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.IssuedTimestamps;
 import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.CertifiedResults;
-import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.IncludedResult;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Receipt;
@@ -67,7 +66,7 @@ public final class ForeignResults {
     if (results.getVotesCount() == 0) {
       return;
     }
-    Receipt receipt = parseFirstReceipt(results.getProof());
+    Receipt receipt = Restores.parseFirstReceipt(results.getProof());
     var block = state.authorizer.createResultVerifier(results.getProof(), receipt);
     for (IncludedResult included : results.getVotesList()) {
       try {
@@ -102,7 +101,7 @@ public final class ForeignResults {
     if (results.getVerdictsCount() == 0) {
       return;
     }
-    Receipt receipt = parseFirstReceipt(results.getProof());
+    Receipt receipt = Restores.parseFirstReceipt(results.getProof());
     var block = state.authorizer.createResultVerifier(results.getProof(), receipt);
     RefusalException refusal = null;
     for (IncludedResult included : results.getVerdictsList()) {
@@ -151,13 +150,5 @@ public final class ForeignResults {
               && state.authorizer.mayProveCommit(proof.getVerdict()));
     }
     state.budget.finishRequest(sender);
-  }
-
-  private static Receipt parseFirstReceipt(CommitProof proof) {
-    try {
-      return Receipt.parseFrom(proof.getReceipts(0));
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("a validated proof has a malformed receipt", exception);
-    }
   }
 }

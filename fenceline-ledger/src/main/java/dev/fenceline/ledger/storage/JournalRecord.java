@@ -1,10 +1,10 @@
 package dev.fenceline.ledger.storage;
 
+import dev.fenceline.protocol.crypto.Checksums;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.util.zip.CRC32C;
 
 /**
  * The fixed prefix of one entry in a segment. The entry's summary follows it, then its results, so
@@ -54,16 +54,17 @@ record JournalRecord(
             .putLong(entry.getSequence())
             .putLong(entry.getDeliveredAtUs())
             .putInt(summary.length)
-            .putInt(computeChecksum(summary, summary.length))
+            .putInt(Checksums.computeCrc32c(summary, summary.length))
             .putInt(results.length)
-            .putInt(computeChecksum(results, results.length));
-    prefix.putInt(computeChecksum(prefix.array(), prefix.position()));
+            .putInt(Checksums.computeCrc32c(results, results.length));
+    prefix.putInt(Checksums.computeCrc32c(prefix.array(), prefix.position()));
     return new ByteBuffer[] {prefix.flip(), ByteBuffer.wrap(summary), ByteBuffer.wrap(results)};
   }
 
   static JournalRecord readPrefix(FileChannel channel, long offset) throws IOException {
     ByteBuffer prefix = ByteBuffer.wrap(readBytes(channel, offset, PREFIX_BYTES));
-    if (prefix.getInt(PREFIX_BYTES - 4) != computeChecksum(prefix.array(), PREFIX_BYTES - 4)) {
+    if (prefix.getInt(PREFIX_BYTES - 4)
+        != Checksums.computeCrc32c(prefix.array(), PREFIX_BYTES - 4)) {
       throw new DamageException(offset, false);
     }
     int formatVersion = prefix.getInt();
@@ -100,7 +101,7 @@ record JournalRecord(
   private byte[] readSection(FileChannel channel, long position, int length, int checksum)
       throws IOException {
     byte[] bytes = readBytes(channel, position, length);
-    if (computeChecksum(bytes, length) != checksum) {
+    if (Checksums.computeCrc32c(bytes, length) != checksum) {
       throw new DamageException(offset, false);
     }
     return bytes;
@@ -115,11 +116,5 @@ record JournalRecord(
       }
     }
     return buffer.array();
-  }
-
-  static int computeChecksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
   }
 }

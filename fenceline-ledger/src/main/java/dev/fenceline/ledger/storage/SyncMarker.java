@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.storage;
 
+import dev.fenceline.protocol.crypto.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ record SyncMarker(long segmentKey, long offset, long firstKey, boolean isPrefixL
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     int size = bytes.limit();
     if ((size != SIZE && size != SIZE_WITHOUT_START)
-        || bytes.getInt(size - 4) != JournalRecord.computeChecksum(bytes.array(), size - 4)) {
+        || bytes.getInt(size - 4) != Checksums.computeCrc32c(bytes.array(), size - 4)) {
       throw new IOException(file + " fails its checksum");
     }
     int formatVersion = bytes.getInt();
@@ -72,6 +73,6 @@ record SyncMarker(long segmentKey, long offset, long firstKey, boolean isPrefixL
             .putLong(offset)
             .putLong(firstKey)
             .put((byte) (isPrefixLost ? 1 : 0));
-    return bytes.putInt(JournalRecord.computeChecksum(bytes.array(), SIZE - 4)).array();
+    return bytes.putInt(Checksums.computeCrc32c(bytes.array(), SIZE - 4)).array();
   }
 }

@@ -111,7 +111,8 @@ public final class Digests {
     return HexFormat.of().formatHex(bytes.toByteArray());
   }
 
-  private static MessageDigest createSha256() {
+  /** Returns a new digest without a domain tag, for the checksums of files. */
+  public static MessageDigest createSha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {

@@ -1,8 +1,8 @@
 package dev.fenceline.protocol.evidence;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ConflictingOutcomes;
 import dev.fenceline.protocol.wire.Evidence;
@@ -33,14 +33,10 @@ public record Fork(int group, String description, List<Integer> doubleSigners, E
   public List<Receipt> listVoteReceipts() {
     List<Receipt> receipts = new ArrayList<>();
     ConflictingOutcomes outcomes = evidence.getOutcomes();
-    try {
-      for (Certificate certificate : List.of(outcomes.getFirst(), outcomes.getSecond())) {
-        for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
-          receipts.add(Receipt.parseFrom(part.getProof().getReceipts(0)));
-        }
+    for (Certificate certificate : List.of(outcomes.getFirst(), outcomes.getSecond())) {
+      for (Certificate part : VoteCertificates.splitCertificate(certificate)) {
+        receipts.add(Restores.parseFirstReceipt(part.getProof()));
       }
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("a verified receipt is malformed", exception);
     }
     return receipts;
   }

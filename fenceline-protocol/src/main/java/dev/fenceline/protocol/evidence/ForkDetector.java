@@ -141,11 +141,8 @@ public final class ForkDetector {
 
   /** After a restore, the windows must hold the new history, in which a fork is still a fork. */
   private static boolean isInLaterHistory(ByteString receipt, ByteString otherReceipt) {
-    try {
-      return rankHistory(Receipt.parseFrom(receipt)) > rankHistory(Receipt.parseFrom(otherReceipt));
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("a verified receipt is malformed", exception);
-    }
+    return rankHistory(Restores.parseVerifiedReceipt(receipt))
+        > rankHistory(Restores.parseVerifiedReceipt(otherReceipt));
   }
 
   /** An unsigned restore ranks lowest, so that it cannot displace what a descendant contradicts. */

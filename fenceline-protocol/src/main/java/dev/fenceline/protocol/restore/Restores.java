@@ -157,8 +157,18 @@ public final class Restores {
 
   /** Returns the receipt that the signatures of a verified {@code proof} cover. */
   public static Receipt parseSignedReceipt(CommitProof proof) {
+    return parseVerifiedReceipt(proof.getReceipts(proof.getReceiptsCount() - 1));
+  }
+
+  /** Returns the receipt of the block that a verified {@code proof} certifies. */
+  public static Receipt parseFirstReceipt(CommitProof proof) {
+    return parseVerifiedReceipt(proof.getReceipts(0));
+  }
+
+  /** Parses a receipt of a verified proof. */
+  public static Receipt parseVerifiedReceipt(ByteString receipt) {
     try {
-      return Receipt.parseFrom(proof.getReceipts(proof.getReceiptsCount() - 1));
+      return Receipt.parseFrom(receipt);
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalStateException("a verified receipt is malformed", exception);
     }

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.crypto.Checksums;
 import dev.fenceline.protocol.wire.ScanPosition;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
-import java.util.zip.CRC32C;
 
 /**
  * Where a query of a snapshot continues. It holds all state of the query, so any client can use it.
@@ -41,9 +41,7 @@ record PageToken(
   }
 
   static int computeChecksum(ByteString bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.toByteArray());
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(bytes.asReadOnlyByteBuffer());
   }
 
   boolean isOfQuery(ByteString queryBytes) {

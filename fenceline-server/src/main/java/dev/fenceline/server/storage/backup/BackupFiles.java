@@ -1,5 +1,6 @@
 package dev.fenceline.server.storage.backup;
 
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
@@ -95,7 +96,7 @@ public final class BackupFiles {
 
   /** Returns the digest of {@code file}. */
   private static String transferFile(Path file, OutputStream output) throws IOException {
-    MessageDigest digest = Backups.createSha256();
+    MessageDigest digest = Digests.createSha256();
     byte[] buffer = new byte[BUFFER_BYTES];
     try (InputStream input = Files.newInputStream(file)) {
       for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {

@@ -23,8 +23,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -307,14 +305,6 @@ public final class Backups {
         throw new IOException(
             "backup %s is damaged: %s is missing, unlisted or altered".formatted(input, name));
       }
-    }
-  }
-
-  static MessageDigest createSha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
     }
   }
 }

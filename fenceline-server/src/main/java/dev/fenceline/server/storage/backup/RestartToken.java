@@ -1,5 +1,6 @@
 package dev.fenceline.server.storage.backup;
 
+import dev.fenceline.protocol.crypto.Digests;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -20,7 +21,7 @@ public record RestartToken(long restartEpoch, long keptSequence) {
     String content =
         "%s %s %d %s"
             .formatted(numbers, backup.clusterId(), backup.group(), new TreeMap<>(backup.files()));
-    byte[] checksum = Backups.createSha256().digest(content.getBytes(StandardCharsets.UTF_8));
+    byte[] checksum = Digests.createSha256().digest(content.getBytes(StandardCharsets.UTF_8));
     return numbers + "-" + HexFormat.of().formatHex(checksum, 0, 8);
   }
 

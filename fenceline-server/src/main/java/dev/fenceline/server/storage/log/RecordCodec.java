@@ -3,11 +3,11 @@ package dev.fenceline.server.storage.log;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.protocol.crypto.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +38,7 @@ record RecordCodec(long salt) {
   }
 
   static int computeChecksum(ByteBuffer buffer, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer.slice(offset, length));
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(buffer.slice(offset, length));
   }
 
   /** Writes a header at {@code offset} for the payload that already follows it. */

@@ -1,13 +1,13 @@
 package dev.fenceline.server.storage.rocks;
 
 import dev.fenceline.engine.state.SpillFile;
+import dev.fenceline.protocol.crypto.Checksums;
 import dev.fenceline.server.storage.StorageException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 
 /**
  * A file without a name. Its space returns when it is closed, when it is garbage collected after a
@@ -33,7 +33,7 @@ final class DiskSpillFile implements SpillFile {
       file.seek(position);
       file.write(
           ByteBuffer.allocate(Integer.BYTES + row.length)
-              .putInt(computeChecksum(row))
+              .putInt(Checksums.computeCrc32c(row, row.length))
               .put(row)
               .array());
     } catch (IOException exception) {
@@ -48,7 +48,7 @@ final class DiskSpillFile implements SpillFile {
       file.seek(position);
       int checksum = file.readInt();
       file.readFully(row);
-      if (checksum != computeChecksum(row)) {
+      if (checksum != Checksums.computeCrc32c(row, row.length)) {
         throw new IOException("the row at position=" + position + " fails its checksum");
       }
     } catch (IOException exception) {
@@ -64,11 +64,5 @@ final class DiskSpillFile implements SpillFile {
     } catch (IOException exception) {
       throw new StorageException("close " + path, exception);
     }
-  }
-
-  private static int computeChecksum(byte[] row) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(row);
-    return (int) checksum.getValue();
   }
 }

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.BlockVote;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import dev.fenceline.testkit.simulation.world.SignatureRegistry;
 import dev.fenceline.testkit.simulation.world.SimulatedLog;
@@ -264,20 +265,12 @@ public final class VoteMonitor {
   }
 
   private static @Nullable Slot parseCeiling(ByteString bytes) {
-    LogRecord record = parseRecord(bytes);
+    LogRecord record = LogSummary.parseRecord(bytes);
     BlockId ceiling =
         record.hasVoting() ? record.getVoting().getVoteCeiling() : record.getVoteCeiling();
     return record.hasVoting() || record.hasVoteCeiling()
         ? new Slot(ceiling.getEpoch(), ceiling.getSequence())
         : null;
-  }
-
-  private static LogRecord parseRecord(ByteString bytes) {
-    try {
-      return LogRecord.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("a log record is malformed", exception);
-    }
   }
 
   private void observeCommitVote(Principal replica, ByteString message)
@@ -373,7 +366,7 @@ public final class VoteMonitor {
   }
 
   private static Slot parseLock(ByteString bytes) {
-    LogRecord record = parseRecord(bytes);
+    LogRecord record = LogSummary.parseRecord(bytes);
     BlockId lock =
         record.hasVoting()
             ? record.getVoting().getLock()
