@@ -132,7 +132,7 @@ final class GroupRestart {
     if (restorePoint == null) {
       return choice.keepsPreparedBlocks()
           ? "holds every certified commit unless more than 4 members are lost or lying, or its own"
-                + " replica has altered its state"
+              + " replica has altered its state"
           : "may lack later commits, because " + choice.lossCause();
     }
     String cause = "a signed restore has dropped its blocks after sequence=" + restorePoint;
