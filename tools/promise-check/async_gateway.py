@@ -3,6 +3,7 @@
 import asyncio
 import json
 import resource
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from recording_client import Gateway, build_decision_request, get_time_us
@@ -10,7 +11,9 @@ from reference_model import Json
 
 CONNECT_TIMEOUT_SECONDS = 0.3
 RESPONSE_TIMEOUT_SECONDS = 30
-MAX_IDLE_CONNECTIONS = 64
+# For each process and gateway. With fewer, sockets in TIME_WAIT use up the ephemeral ports.
+MAX_IDLE_CONNECTIONS = 300
+ROWS_PER_WRITE = 200
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
@@ -21,10 +24,22 @@ class AsyncGateways:
         self.gateways = gateways
         self.idle_connections: list[list[Connection]] = [[] for _ in gateways]
         self.log_file = log_path.open("ab")
+        self.buffered_rows: list[bytes] = []
+        # A write can block for seconds beside the members' syncs, which must not delay the load.
+        self.log_thread = ThreadPoolExecutor(1)
+        self.log_writes: list[Future[int]] = []
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
+    def flush_rows(self) -> None:
+        content, self.buffered_rows = b"".join(self.buffered_rows), []
+        self.log_writes.append(self.log_thread.submit(self.log_file.write, content))
+
     def close(self) -> None:
+        self.flush_rows()
+        self.log_thread.shutdown()
+        for write in self.log_writes:
+            write.result()
         self.log_file.close()
         for connections in self.idle_connections:
             for _, writer in connections:
@@ -89,5 +104,7 @@ class AsyncGateways:
         call["status"], content = await self.exchange_messages(index, connection, path, body)
         call["end_us"] = get_time_us()
         row_start = json.dumps(call).encode().removesuffix(b"}")
-        self.log_file.write(b'%s,"response":%s}\n' % (row_start, content.replace(b"\n", b"")))
+        self.buffered_rows.append(b'%s,"response":%s}\n' % (row_start, content.replace(b"\n", b"")))
+        if len(self.buffered_rows) >= ROWS_PER_WRITE:
+            self.flush_rows()
         return call | {"response": json.loads(content), "gateway_index": index}
