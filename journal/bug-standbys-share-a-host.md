@@ -5,6 +5,6 @@ The manual promises two.
 
 **Cause.** Each standby took the next host in another site, and that is the same host for every shard of a site. The tests had one ledger host in a site.
 
-**Fix.** A standby takes a host with the fewest standbys among those in another site. With sites of unequal size, a host can still get more than one.
+**Fix.** A standby takes a host with the fewest ledger processes among those in another site. With sites of unequal size, a host can still get more than one.
 
-**Test.** `HostListTest.givesEachLedgerHostOneStandby`.
+**Tests.** `HostListTest.givesEachLedgerHostOneStandby` and `prefersLedgerHostsWithoutAShard`.

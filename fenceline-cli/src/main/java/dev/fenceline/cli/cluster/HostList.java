@@ -271,22 +271,25 @@ record HostList(
   }
 
   /**
-   * Returns a host with the fewest standbys of earlier shards: in another site than {@code shard}
+   * Returns a host with the fewest shards and earlier standbys: in another site than {@code shard}
    * if there is one, and among the ledger hosts if there are several.
    */
-  String placeStandby(Principal shard) {
+  String placeStandby(Principal shard, int shardCount) {
     List<String> ledgers = ledgerHosts.isEmpty() ? replicaHosts.reversed() : ledgerHosts;
-    Map<String, Integer> standbyCounts = new HashMap<>();
+    Map<String, Integer> processCounts = new HashMap<>();
+    for (int index = 0; index < shardCount; index++) {
+      processCounts.merge(ledgers.get(index % ledgers.size()), 1, Integer::sum);
+    }
     for (int index = 0; ; index++) {
       List<String> candidates =
           new ArrayList<>(ledgers.size() > 1 ? ledgers : replicaHosts.reversed());
       Collections.rotate(candidates, -(index + 1));
-      candidates.sort(Comparator.comparing(host -> standbyCounts.getOrDefault(host, 0)));
+      candidates.sort(Comparator.comparing(host -> processCounts.getOrDefault(host, 0)));
       String standbyHost = selectStandbyHost(ledgers.get(index % ledgers.size()), candidates);
       if (index == shard.index()) {
         return standbyHost;
       }
-      standbyCounts.merge(standbyHost, 1, Integer::sum);
+      processCounts.merge(standbyHost, 1, Integer::sum);
     }
   }
 

@@ -66,14 +66,16 @@ final class InitCommand implements Callable<Integer> {
       names = "--ledger-standbys",
       negatable = true,
       description =
-          "Give each ledger shard a standby on another host, numbered after the other consumers. Default: with --hosts.")
+          "Give each ledger shard a standby on another host, numbered after the other consumers."
+              + " Default: with --hosts.")
   @Nullable Boolean hasLedgerStandbys;
 
   @Option(
       names = "--application-consumers",
       paramLabel = "N",
       description =
-          "The number of consumers for your own programs, numbered after the ledger shards. Pruning waits for each. Default: 0.")
+          "The number of consumers for your own programs, numbered after the ledger shards. Pruning"
+              + " waits for each. Default: 0.")
   int applicationConsumerCount;
 
   @Option(
@@ -87,7 +89,9 @@ final class InitCommand implements Callable<Integer> {
       names = "--hosts",
       paramLabel = "FILE",
       description =
-          "A host list, with lines `HOST [replica|coordinator|ledger]... [site=NAME]`. Each host gets a bundle in D/hosts with only its own private keys. Default: everything on loopback.")
+          "A host list, with lines `HOST [replica|coordinator|ledger]... [site=NAME]`. Each host"
+              + " gets a bundle in D/hosts with only its own private keys. Default: everything on"
+              + " loopback.")
   @Nullable Path hostFile;
 
   @Option(
@@ -134,7 +138,8 @@ final class InitCommand implements Callable<Integer> {
     }
     if (hosts != null && hosts.coordinatorHosts().isEmpty()) {
       output.printf(
-          "No host has the role coordinator. Copy %s to the planners' machine, which should hold no replica.%n",
+          "No host has the role coordinator. Copy %s to the planners' machine, which should hold no"
+              + " replica.%n",
           ClusterDirectory.getBundleRoot(directory.getRoot())
               .resolve(HostList.DEFAULT_COORDINATOR_HOST));
     }
@@ -169,7 +174,10 @@ final class InitCommand implements Callable<Integer> {
     if (hasStandbys) {
       layout =
           layout.withLedgerStandbys(
-              firstPort, hosts == null ? _ -> ClusterLayout.LOOPBACK_HOST : hosts::placeStandby);
+              firstPort,
+              hosts == null
+                  ? _ -> ClusterLayout.LOOPBACK_HOST
+                  : shard -> hosts.placeStandby(shard, size.consumerCount()));
     }
     return hosts == null ? layout : layout.withSites(hosts::getSite);
   }

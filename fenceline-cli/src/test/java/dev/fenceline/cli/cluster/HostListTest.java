@@ -12,11 +12,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HostListTest {
+  @Test
+  void prefersLedgerHostsWithoutAShard(@TempDir Path root) throws IOException {
+    List<String> lines = new ArrayList<>();
+    IntStream.range(0, 8).forEach(index -> lines.add("l" + index + " ledger site=s" + index % 4));
+    IntStream.range(0, 7).forEach(index -> lines.add("replica-" + index + " site=s0"));
+    HostList hosts = HostList.readFile(Files.write(root.resolve("hosts.txt"), lines));
+
+    assertThat(IntStream.range(0, 4).mapToObj(Principal::ofConsumer))
+        .map(shard -> hosts.placeStandby(shard, 4))
+        .containsExactlyInAnyOrder("l4", "l5", "l6", "l7");
+  }
+
   @ParameterizedTest
   @CsvSource({"4,5,false", "4,5,true", "2,3,false", "1,6,false"})
   void givesEachLedgerHostOneStandby(
@@ -33,7 +46,7 @@ class HostListTest {
 
     List<String> standbyHosts =
         IntStream.range(0, shardCount)
-            .mapToObj(index -> hosts.placeStandby(Principal.ofConsumer(index)))
+            .mapToObj(index -> hosts.placeStandby(Principal.ofConsumer(index), shardCount))
             .toList();
 
     assertThat(standbyHosts).containsExactlyInAnyOrderElementsOf(hosts.ledgerHosts());
