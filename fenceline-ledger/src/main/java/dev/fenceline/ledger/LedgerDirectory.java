@@ -1,5 +1,6 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.state.Recoveries;
@@ -151,7 +152,7 @@ public final class LedgerDirectory {
       // A shard with a standby must refuse the same commands as that one, so it follows the stream.
       boolean adoptsOutages =
           hasOutageList(replicated)
-              && state.getPosition(group).getSequence() < replicated.getOutages().getSequence()
+              && precedesOutages(state.getPosition(group), replicated)
               && (request.skipsCommands() || !replicated.getOutages().getIsShared());
       ledger.addRecovery(
           LedgerRecovery.newBuilder()
@@ -182,6 +183,12 @@ public final class LedgerDirectory {
       }
       return ledger.getDurableState().getStatus();
     }
+  }
+
+  /** Sequences are comparable only within one history, and the list is from the current one. */
+  private static boolean precedesOutages(Position position, FailoverState replicated) {
+    return position.getEpoch() < replicated.getRestartEpoch()
+        || position.getSequence() < replicated.getOutages().getSequence();
   }
 
   private static boolean hasOutageList(FailoverState replicated) {

@@ -11,7 +11,9 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LedgerDirectoryTest {
@@ -133,6 +136,30 @@ final class LedgerDirectoryTest {
     try (GroupLedger ledger = openLedger()) {
       assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(gate);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1000, 0"})
+  void adoptsTheOutagesOfARestoredGroupOnlyIfTheJournalPrecedesThem(
+      long journalEpoch, int expectedOutageCount) throws IOException {
+    var position = new Position(0, 300, journalEpoch, "");
+    ledgerDirectory.installCopy(
+        new StateCopier.Copy(new StateCopy(position, List.of(), 1, 0, 0), Optional.empty()),
+        List.of());
+    FailoverState.Builder replicated = FailoverState.newBuilder().setRestartEpoch(RESTART_EPOCH);
+    replicated
+        .getOutagesBuilder()
+        .setSequence(30)
+        .addOutagesBuilder()
+        .setResource("T01/quay/crane")
+        .setIsDown(true);
+    Receipt head = createSuspendedHead(310).clearIsSuspended().build();
+
+    LedgerStatus status =
+        ledgerDirectory.recoverGroup(
+            0, new RecoveryRequest(true, 310, head, true, List.of(), replicated.build()));
+
+    assertThat(status.getOutagesList()).hasSize(expectedOutageCount);
   }
 
   @Test
