@@ -49,6 +49,7 @@ final class CertifiedChain {
   private record PartialPart(Applied applied, BitSet unappliedIndexes) {}
 
   final Inspection head;
+  final ShardRecords records;
 
   private final RecoverySession session;
   private final LongSet outcomeKeys = new LongOpenHashSet();
@@ -87,6 +88,7 @@ final class CertifiedChain {
             .collect(Collectors.toSet());
     this.session = session;
     this.head = head;
+    records = new ShardRecords(session.access, head.receipt());
     resumedRestartEpoch = Restores.getKeptRestartEpoch(head.receipt());
   }
 
@@ -101,7 +103,7 @@ final class CertifiedChain {
    * throws, the blocks so far still count.
    */
   void indexRecord(EarlierRecoveries earlier, LedgerHistory.Visitor visitor) throws IOException {
-    LedgerHistory history = new LedgerHistory(session.access);
+    LedgerHistory history = new LedgerHistory(session.access, records);
     history.visitBlocks(
         head.receipt(),
         block -> {
@@ -244,7 +246,7 @@ final class CertifiedChain {
     }
     long[] visitedSequence = {0};
     try {
-      new LedgerHistory(session.access)
+      new LedgerHistory(session.access, records)
           .visitBlocks(
               head.receipt(),
               block -> {

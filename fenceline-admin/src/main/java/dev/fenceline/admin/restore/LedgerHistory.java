@@ -1,7 +1,6 @@
 package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.stream.InvalidPageException;
 import dev.fenceline.client.stream.PageVerifier;
 import dev.fenceline.client.stream.StreamBlock;
@@ -12,8 +11,6 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
-import dev.fenceline.protocol.wire.LedgerRecovery;
-import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.Result;
@@ -58,10 +55,12 @@ final class LedgerHistory {
   }
 
   private final RecoveryAccess access;
+  private final ShardRecords records;
   private CertificateVerifier verifier;
   private long restartEpoch;
 
-  LedgerHistory(RecoveryAccess access) {
+  LedgerHistory(RecoveryAccess access, ShardRecords records) {
+    this.records = records;
     this.access = access;
     this.verifier = access.getVerifier();
   }
@@ -73,17 +72,16 @@ final class LedgerHistory {
    */
   void visitBlocks(Receipt head, Visitor visitor) throws IOException {
     int group = head.getGroup();
-    LedgerStatus status = access.readLedgerStatus(group).orElse(null);
-    if (status == null) {
+    ShardRecords.ShardState longest = records.readLongestShard().orElse(null);
+    if (longest == null) {
       return;
     }
-    // Until a rewind ends, the status and the record show the earlier history, with every effect.
-    Receipt last = readLastReceipt(group, status);
+    Receipt last = longest.lastReceipt();
     restartEpoch = Restores.getRestartEpoch(last);
     new RestoreLineage(access, head).checkReceipt(last);
     if (last.getSequence() > 0 && last.getEpoch() < Restores.getKeptRestartEpoch(head)) {
       // The shard has not followed an earlier restore, whose import the backup holds.
-      checkRecordComplete(status, head);
+      longest.checkRecordComplete(head);
       return;
     }
     verifier = access.getRecordVerifier(head);
@@ -96,11 +94,12 @@ final class LedgerHistory {
             throw new IOException(
                 "its block with sequence="
                     + sequence
-                    + " is from an expired key set, and leads to no pin. Copy the receipts directory in which the keys were replaced");
+                    + " is from an expired key set, and leads to no pin. Copy the receipts"
+                    + " directory in which the keys were replaced");
           }
         };
     readRecord(group, restore, checkLink, visitor);
-    checkRecordComplete(status, head);
+    longest.checkRecordComplete(head);
   }
 
   /** Returns the restart epoch of the last block of the record that is being visited. */
@@ -114,70 +113,6 @@ final class LedgerHistory {
         .setEpoch(receipt.getEpoch())
         .setSequence(receipt.getSequence())
         .build();
-  }
-
-  private static void checkRecordComplete(LedgerStatus status, Receipt head) throws IOException {
-    if (status.hasEvidence()) {
-      throw new IOException("it has stopped at a fork of the group");
-    }
-    if (status.getRecoveriesCount() > 0 && mayLackBlocks(status, head)) {
-      throw new IOException(
-          ("its recovery is unfinished, so it may have delivered blocks after sequence=%d."
-                  + " Start the shard on the data on which it last ran, if that survives. If it has that data, stop it, run `fenceline external recover --directory D --index I --group %d --commands execute`, and start it."
-                  + " If that data is lost or damaged, or the unfinished recovery skips commands or has lost entries, only --ignore-unreachable resumes the group")
-              .formatted(status.getSequence(), head.getGroup()));
-    }
-    String streamError = status.getStreamError();
-    if (!streamError.isEmpty()
-        && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())
-        && !streamError.startsWith(DeliveryException.Code.UNAVAILABLE.name())) {
-      throw new IOException("its delivery has stopped with " + streamError);
-    }
-    if (status.getIsPositionUnverified() && !isDeclaredCurrent(status, head)) {
-      throw new IOException(
-          ("group=%d has not confirmed the shard's position since the shard started, so its data may be an old copy that lacks delivered blocks after sequence=%d."
-                  + " If the shard has the data on which it last ran, stop it, run `fenceline external recover --directory D --index I --group %1$d --commands execute`, and start it")
-              .formatted(head.getGroup(), status.getSequence()));
-    }
-  }
-
-  /** Only the last recovery can be in progress, and none ends while the group is suspended. */
-  private static boolean mayLackBlocks(LedgerStatus status, Receipt head) {
-    return !status.getRecoveriesList().getLast().getIsComplete()
-        && !isDeclaredCurrent(status, head);
-  }
-
-  /**
-   * Returns whether the last recovery has kept every entry, executes commands and covers the
-   * restore in {@code head}.
-   */
-  private static boolean isDeclaredCurrent(LedgerStatus status, Receipt head) {
-    if (status.getRecoveriesCount() == 0) {
-      return false;
-    }
-    LedgerRecovery recovery = status.getRecoveriesList().getLast();
-    return !recovery.getHasLostEntries()
-        && !recovery.getSkipsCommands()
-        && recovery.getEndEpoch() > Restores.getRestartEpoch(head);
-  }
-
-  /** Returns the default instance if the shard has no receipt. It is unverified. */
-  private Receipt readLastReceipt(int group, LedgerStatus status) throws IOException {
-    if (status.getProof().getReceiptsCount() > 0) {
-      return Receipt.parseFrom(status.getProof().getReceipts(0));
-    }
-    // The shard is in the middle of a large delivery, or before its first block.
-    LedgerRecordQuery query =
-        LedgerRecordQuery.newBuilder()
-            .setIncludeBlocks(true)
-            .setFromSequence(status.getSequence())
-            .build();
-    ByteString receipt = ByteString.EMPTY;
-    for (LedgerEntry entry : access.readRecordPage(group, query).getEntriesList()) {
-      receipt =
-          entry.getBlocksCount() == 0 ? receipt : entry.getBlocksList().getLast().getReceipt();
-    }
-    return Receipt.parseFrom(receipt);
   }
 
   /** Reads the record once in advance, if the group has an expired key set. */
@@ -215,7 +150,7 @@ final class LedgerHistory {
             .setFromSequence(restore.getKeptSequence() + 1);
     LedgerRecordPage page;
     do {
-      page = access.readRecordPage(group, query.build());
+      page = records.readPage(query.build());
       if (page.getFirstRetainedSequence() > query.getFromSequence()) {
         reader.skipPrunedBlocks(page.getFirstRetainedSequence() - 1);
       }

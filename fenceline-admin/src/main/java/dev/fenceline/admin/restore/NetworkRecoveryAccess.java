@@ -38,10 +38,8 @@ import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -60,8 +58,6 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   private final CertificateVerifier verifier;
   private final FencelineClient client;
   private final LedgerClient ledger;
-  private final Map<Integer, CompletableFuture<List<Principal>>> unreadShards =
-      new ConcurrentHashMap<>();
   private final NettyNode clientNode;
   private final NettyNode node;
   private final StreamConsumer consumer;
@@ -173,7 +169,8 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
             timeout);
     if (!isDue[0]) {
       throw new IOException(
-          "another command has started a recovery or signed a plan meanwhile; run this command again");
+          "another command has started a recovery or signed a plan meanwhile; run this command"
+              + " again");
     }
     ChangePublisher.adoptChanges(clientNode, changed);
     return changed.getGeneration();
@@ -223,32 +220,26 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
         .toList();
   }
 
-  /** Selects a group's record once, so that all reads of a run see the same one. */
   @Override
-  public List<Principal> listUnreadShards(int group) throws IOException {
-    if (!verifier.getConfig().getProtocolVersion().hasConsumerFailover()) {
-      return RecoveryAccess.super.listUnreadShards(group);
-    }
-    return awaitResult(unreadShards.computeIfAbsent(group, ledger::selectLongestRecord));
-  }
-
-  @Override
-  public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
-    if (ledger.isConsumed(group)) {
-      listUnreadShards(group);
-      return Optional.of(awaitResult(ledger.readRecordStatus(group)));
-    }
-    if (GroupAssignments.mayHaveHadShard(verifier.getConfig())) {
+  public List<Principal> listShards(int group) throws IOException {
+    List<Principal> shards = GroupAssignments.listShards(verifier.getConfig(), group);
+    if (shards.isEmpty() && GroupAssignments.mayHaveHadShard(verifier.getConfig())) {
       throw new IOException(
           "group=%d has no shard, but an earlier one may have delivered lost blocks. Give the group to a shard that has the earlier one's group-%1$d directory, or add --ignore-unreachable if it never had a shard"
               .formatted(group));
     }
-    return Optional.empty();
+    return shards;
   }
 
   @Override
-  public LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException {
-    return awaitResult(ledger.readRecordPage(group, query));
+  public LedgerStatus readLedgerStatus(Principal shard, int group) throws IOException {
+    return awaitResult(ledger.readStatus(shard, group));
+  }
+
+  @Override
+  public LedgerRecordPage readRecordPage(Principal shard, int group, LedgerRecordQuery query)
+      throws IOException {
+    return awaitResult(ledger.readRecordPage(shard, group, query));
   }
 
   @Override

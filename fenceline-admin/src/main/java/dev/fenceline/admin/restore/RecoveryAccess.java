@@ -2,7 +2,6 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -17,7 +16,6 @@ import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -86,13 +84,14 @@ public interface RecoveryAccess {
   /** Lists the consumers with a signing key in the operator's directory, members or not. */
   List<Principal> listConsumersWithKeys() throws IOException;
 
-  /** Lists the shards that may have delivered more than the record of {@code group} shows. */
-  default List<Principal> listUnreadShards(int group) throws IOException {
-    return GroupAssignments.listShards(getVerifier().getConfig(), group).stream().skip(1).toList();
-  }
+  /**
+   * Returns an empty list if the cluster file and its log show no shard that consumed {@code
+   * group}.
+   */
+  List<Principal> listShards(int group) throws IOException;
 
-  /** Returns nothing if the cluster file and its log show no shard that consumed {@code group}. */
-  Optional<LedgerStatus> readLedgerStatus(int group) throws IOException;
+  LedgerStatus readLedgerStatus(Principal shard, int group) throws IOException;
 
-  LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException;
+  LedgerRecordPage readRecordPage(Principal shard, int group, LedgerRecordQuery query)
+      throws IOException;
 }

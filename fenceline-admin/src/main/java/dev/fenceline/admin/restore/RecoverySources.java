@@ -95,7 +95,10 @@ final class RecoverySources {
       if (plan.isEmpty() && recovery.getRestoresList().stream().anyMatch(this::followsBackup)) {
         report.addUnreachable(
             new RecoverySource(store.getFile(recovery).toString(), true),
-            "a backup precedes this plan, and no group has it. Copy the file from the directory in which that restore was accepted, or restore a later backup. If the plan is lost, --ignore-unreachable gives up the outcomes that only it had, and all repairs");
+            "a backup precedes this plan, and no group has it. Copy the file from the directory in"
+                + " which that restore was accepted, or restore a later backup. If the plan is"
+                + " lost, --ignore-unreachable gives up the outcomes that only it had, and all"
+                + " repairs");
       }
     }
   }
@@ -125,6 +128,7 @@ final class RecoverySources {
     chains.put(group, chain);
     chain.indexOwnBlocks();
     try {
+      chain.records.openShards(report);
       chain.indexRecord(
           earlier,
           block -> {

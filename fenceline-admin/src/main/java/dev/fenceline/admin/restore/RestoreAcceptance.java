@@ -206,7 +206,7 @@ public final class RestoreAcceptance {
     }
     report.recordLostReceipts();
     for (CertifiedChain chain : sources.chains.values()) {
-      SharedOutages.restoreOutages(session, chain.head.receipt(), ignoresUnreachable);
+      SharedOutages.restoreOutages(session, chain, ignoresUnreachable);
       signRestores(chain.head);
       // The other groups remember a signed restore, which exposes a later one that contradicts it.
       fenceGroups(session.inspectGroup(chain.head.getGroup()), heads.keySet());

@@ -17,8 +17,10 @@ final class SharedOutages {
   private SharedOutages() {}
 
   /** Must precede the restore's signature, after which the journals' lengths are not comparable. */
-  static void restoreOutages(RecoverySession session, Receipt head, boolean ignoresUnreachable)
+  static void restoreOutages(
+      RecoverySession session, CertifiedChain chain, boolean ignoresUnreachable)
       throws IOException {
+    Receipt head = chain.head.receipt();
     if (GroupAssignments.listShards(session.getConfig(), head.getGroup()).size() < 2
         || !Restores.awaitsAcceptance(head)) {
       return;
@@ -26,10 +28,10 @@ final class SharedOutages {
     JournalOutages journal = JournalOutages.getDefaultInstance();
     try {
       journal =
-          session
-              .access
-              .readLedgerStatus(head.getGroup())
-              .map(status -> describeJournal(status, head))
+          chain
+              .records
+              .readLongestShard()
+              .map(longest -> describeJournal(longest.status(), head))
               .orElse(journal);
     } catch (IOException exception) {
       if (!ignoresUnreachable) {

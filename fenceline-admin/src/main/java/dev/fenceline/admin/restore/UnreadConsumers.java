@@ -7,10 +7,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.GroupConfigs;
 import java.io.IOException;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Names the consumers of a suspended group that may have lost blocks, and whose record is not read.
@@ -21,18 +18,10 @@ final class UnreadConsumers {
   static void reportConsumers(RecoveryAccess access, Inspection suspended, RecoveryReport report)
       throws IOException {
     ClusterConfig config = access.getVerifier().getConfig();
-    Map<Boolean, List<Principal>> consumersByIsShard =
-        GroupConfigs.listConsumers(config, suspended.getGroup()).stream()
-            .map(Principal::ofConsumer)
-            .collect(Collectors.partitioningBy(config.listLedgerShards()::contains));
-    access
-        .listUnreadShards(suspended.getGroup())
-        .forEach(
-            shard ->
-                report.addUnreachable(
-                    RecoverySource.ofShard(shard),
-                    "its record was not read, and may be longer than the other shard's"));
-    consumersByIsShard.getOrDefault(false, List.of()).forEach(report::addApplicationConsumer);
+    GroupConfigs.listConsumers(config, suspended.getGroup()).stream()
+        .map(Principal::ofConsumer)
+        .filter(consumer -> !config.listLedgerShards().contains(consumer))
+        .forEach(report::addApplicationConsumer);
     reportWithdrawnShards(access, suspended, report);
   }
 

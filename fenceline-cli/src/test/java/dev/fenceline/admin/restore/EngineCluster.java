@@ -48,7 +48,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -58,14 +57,14 @@ import picocli.CommandLine;
  * Three engines and the external service's record of each, as the operator reaches them. Zone
  * {@code T01/zN} is in group N.
  */
-final class EngineCluster implements RecoveryAccess {
+class EngineCluster implements RecoveryAccess {
   /** What a run of the acceptance has printed and reported. */
   record Acceptance(boolean hasResumed, String summary, Set<String> missingNames) {}
 
   static final int GROUP_COUNT = 3;
   static final long RETENTION_SECONDS = 3_600;
   private static final int PAGE_BLOCK_COUNT = 7;
-  private static final Principal LEDGER = Principal.ofConsumer(0);
+  static final Principal LEDGER = Principal.ofConsumer(0);
 
   final ClusterConfig config;
   final List<EngineGroup> groups = new ArrayList<>();
@@ -106,7 +105,11 @@ final class EngineCluster implements RecoveryAccess {
   }
 
   EngineCluster(ProtocolVersion version) {
-    config = createConfig().withInitialProtocolVersion(version);
+    this(version, Map.of());
+  }
+
+  EngineCluster(ProtocolVersion version, Map<Principal, ClusterConfig.Member> addedMembers) {
+    config = createConfig(addedMembers).withInitialProtocolVersion(version);
     verifier = new CertificateVerifier(config, new DigestKeyring(Principal.OPERATOR));
     for (int group = 0; group < GROUP_COUNT; group++) {
       groups.add(new EngineGroup(config, group));
@@ -343,24 +346,34 @@ final class EngineCluster implements RecoveryAccess {
   }
 
   @Override
-  public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
-    if (isLedgerDown) {
-      throw new IOException("timeout");
-    }
-    if (verifier.getConfig().listLedgerShards().isEmpty()) {
-      return Optional.empty();
-    }
-    List<BlockResults> record = records.get(group);
-    LedgerStatus.Builder status = ledgerStatus.clone().setSequence(record.size());
-    if (!record.isEmpty()) {
-      status.setProof(groups.get(group).createProof(record.getLast()));
-    }
-    return Optional.of(status.build());
+  public List<Principal> listShards(int group) {
+    return verifier.getConfig().listLedgerShards();
   }
 
   @Override
-  public LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException {
-    List<BlockResults> record = records.get(group);
+  public LedgerStatus readLedgerStatus(Principal shard, int group) throws IOException {
+    if (isLedgerDown) {
+      throw new IOException("timeout");
+    }
+    return createStatus(group, records.get(group), ledgerStatus);
+  }
+
+  LedgerStatus createStatus(int group, List<BlockResults> record, LedgerStatus.Builder fields) {
+    LedgerStatus.Builder status = fields.clone().setSequence(record.size());
+    if (!record.isEmpty()) {
+      status.setProof(groups.get(group).createProof(record.getLast()));
+    }
+    return status.build();
+  }
+
+  @Override
+  public LedgerRecordPage readRecordPage(Principal shard, int group, LedgerRecordQuery query)
+      throws IOException {
+    return createPage(group, records.get(group), query);
+  }
+
+  LedgerRecordPage createPage(int group, List<BlockResults> record, LedgerRecordQuery query)
+      throws IOException {
     LedgerRecordPage.Builder page = LedgerRecordPage.newBuilder();
     int sequence = (int) Math.max(1, query.getFromSequence());
     for (; sequence <= record.size() && page.getEntriesCount() < PAGE_BLOCK_COUNT; sequence++) {
@@ -384,11 +397,9 @@ final class EngineCluster implements RecoveryAccess {
         && Receipt.parseFrom(record.getLast().getReceipt()).getRestoresCount() == 0;
   }
 
-  private static ClusterConfig createConfig() {
-    return new ClusterConfig(
-        ByteString.copyFromUtf8("restore-cluster!"),
-        "",
-        GROUP_COUNT,
+  private static ClusterConfig createConfig(Map<Principal, ClusterConfig.Member> addedMembers) {
+    Map<Principal, ClusterConfig.Member> members = new HashMap<>(addedMembers);
+    members.putAll(
         Map.of(
             Principal.OPERATOR,
             new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of(), List.of()),
@@ -396,7 +407,12 @@ final class EngineCluster implements RecoveryAccess {
             new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of("T01"), List.of()),
             LEDGER,
             new ClusterConfig.Member(
-                ByteString.EMPTY, "localhost", 1, 0, Set.of(), List.of(0, 1, 2))),
+                ByteString.EMPTY, "localhost", 1, 0, Set.of(), List.of(0, 1, 2))));
+    return new ClusterConfig(
+        ByteString.copyFromUtf8("restore-cluster!"),
+        "",
+        GROUP_COUNT,
+        members,
         Map.of(
             "T01", new ClusterConfig.Terminal(List.of(0, 1, 2), Map.of("z0", 0, "z1", 1, "z2", 2))),
         Map.of(

@@ -166,32 +166,16 @@ public final class LedgerClient implements AutoCloseable {
                     .toList());
   }
 
-  /**
-   * Makes {@link #readRecordStatus} and the record's pages come from the shard that has delivered
-   * the most. Completes with the other shards that have not answered, and so may be further.
-   */
-  public CompletableFuture<List<Principal>> selectLongestRecord(int group) {
-    List<Principal> candidates = shards.listShards(group);
-    if (candidates.size() < 2) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    return shards
-        .readRoles(group, timeout, role -> {})
-        .thenApply(
-            roles -> {
-              Principal longest = ShardSelector.findMostAdvanced(roles).orElse(candidates.get(0));
-              recordShards.put(group, CompletableFuture.completedFuture(longest));
-              return candidates.stream()
-                  .filter(shard -> !shard.equals(longest) && !roles.containsKey(shard))
-                  .toList();
-            });
+  /** Like {@link #readStatus(int)}, from the shard whose record this client reads. */
+  public CompletableFuture<LedgerStatus> readRecordStatus(int group) {
+    return getRecordShard(group).thenCompose(shard -> readStatus(shard, group));
   }
 
-  /** Like {@link #readStatus}, from the shard whose record this client reads. */
-  public CompletableFuture<LedgerStatus> readRecordStatus(int group) {
-    return sendToRecordShard(
-            group, LedgerRequest.newBuilder().setStatus(LedgerStatusQuery.getDefaultInstance()))
-        .thenApply(LedgerReply::getStatus);
+  /** Asks only {@code shard}, whether or not it is active. */
+  public CompletableFuture<LedgerStatus> readStatus(Principal shard, int group) {
+    LedgerRequest.Builder request =
+        LedgerRequest.newBuilder().setStatus(LedgerStatusQuery.getDefaultInstance());
+    return sendToShard(shard, group, request, timeout).thenApply(LedgerReply::getStatus);
   }
 
   public CompletableFuture<LedgerStatus> readStatus(int group) {
@@ -442,9 +426,15 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Returns a page that has all entries of its last sequence. */
   public CompletableFuture<LedgerRecordPage> readRecordPage(int group, LedgerRecordQuery query) {
-    return readRecordPage(group, query, ByteString.EMPTY)
+    return getRecordShard(group).thenCompose(shard -> readRecordPage(shard, group, query));
+  }
+
+  /** Like {@link #readRecordPage(int, LedgerRecordQuery)}, from {@code shard}. */
+  public CompletableFuture<LedgerRecordPage> readRecordPage(
+      Principal shard, int group, LedgerRecordQuery query) {
+    return readRecordPage(shard, group, query, ByteString.EMPTY)
         .thenApply(LedgerClient::unpackCommands)
-        .thenCompose(page -> completeRecordPage(group, query, page));
+        .thenCompose(page -> completeRecordPage(shard, group, query, page));
   }
 
   /**
@@ -556,7 +546,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   private CompletableFuture<LedgerRecordPage> completeRecordPage(
-      int group, LedgerRecordQuery query, LedgerRecordPage page) {
+      Principal shard, int group, LedgerRecordQuery query, LedgerRecordPage page) {
     if (page.getNextEntryIndex() == 0) {
       return CompletableFuture.completedFuture(page);
     }
@@ -565,7 +555,7 @@ public final class LedgerClient implements AutoCloseable {
             .setFromSequence(page.getNextSequence())
             .setEntryIndex(page.getNextEntryIndex())
             .build();
-    return readRecordPage(group, next)
+    return readRecordPage(shard, group, next)
         .thenApply(
             rest ->
                 rest.toBuilder()
@@ -578,11 +568,13 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Repeats the query until it has all fragments of an oversized first entry. */
   private CompletableFuture<LedgerRecordPage> readRecordPage(
-      int group, LedgerRecordQuery query, ByteString fragments) {
-    return sendToRecordShard(
+      Principal shard, int group, LedgerRecordQuery query, ByteString fragments) {
+    return sendToShard(
+            shard,
             group,
             LedgerRequest.newBuilder()
-                .setRecord(query.toBuilder().setFragmentOffset(fragments.size())))
+                .setRecord(query.toBuilder().setFragmentOffset(fragments.size())),
+            timeout)
         .thenApply(LedgerReply::getRecord)
         .thenCompose(
             page -> {
@@ -591,7 +583,7 @@ public final class LedgerClient implements AutoCloseable {
               }
               ByteString entry = fragments.concat(page.getEntryFragment().getData());
               if (!Fragments.isLast(page.getEntryFragment())) {
-                return readRecordPage(group, query, entry);
+                return readRecordPage(shard, group, query, entry);
               }
               try {
                 return CompletableFuture.completedFuture(

@@ -75,10 +75,6 @@ final class ShardSelector {
     return selected;
   }
 
-  static Optional<Principal> findMostAdvanced(Map<Principal, LedgerRole> roles) {
-    return findHighest(roles, BY_POSITION);
-  }
-
   /** Completes with the roles of the shards that answer within {@code timeout}. */
   CompletableFuture<Map<Principal, LedgerRole>> readRoles(
       int group, Duration timeout, Consumer<LedgerRole> onRole) {

@@ -27,7 +27,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -226,12 +225,18 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
   }
 
   @Override
-  public Optional<LedgerStatus> readLedgerStatus(int group) throws IOException {
-    return Optional.of(getRecord(group).getStatus());
+  public List<Principal> listShards(int group) {
+    return List.of(cluster.getConsumer().getPrincipal());
   }
 
   @Override
-  public LedgerRecordPage readRecordPage(int group, LedgerRecordQuery query) throws IOException {
+  public LedgerStatus readLedgerStatus(Principal shard, int group) throws IOException {
+    return getRecord(group).getStatus();
+  }
+
+  @Override
+  public LedgerRecordPage readRecordPage(Principal shard, int group, LedgerRecordQuery query)
+      throws IOException {
     return getRecord(group).readPage(query);
   }
 

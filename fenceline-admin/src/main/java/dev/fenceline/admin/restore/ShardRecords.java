@@ -1,0 +1,205 @@
+package dev.fenceline.admin.restore;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.LedgerEntry;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Receipt;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Combines the records of a suspended group's shards. The longest one supplies the blocks, and the
+ * others supply a prefix that it lacks. The order is fixed once, so all reads of a run agree.
+ */
+final class ShardRecords {
+  /**
+   * Until a rewind ends, a shard's status and record show the earlier history, with every effect.
+   *
+   * @param lastReceipt unverified; the default instance if the shard has no receipt
+   */
+  record ShardState(Principal shard, LedgerStatus status, Receipt lastReceipt) {
+    long getRestartEpoch() {
+      return Restores.getRestartEpoch(lastReceipt);
+    }
+
+    /** Throws if the shard may have delivered more than its record shows. */
+    void checkRecordComplete(Receipt head) throws IOException {
+      if (status.hasEvidence()) {
+        throw new IOException("it has stopped at a fork of the group");
+      }
+      if (status.getRecoveriesCount() > 0 && mayLackBlocks(status, head)) {
+        throw new IOException(
+            ("its recovery is unfinished, so it may have delivered blocks after sequence=%d. Start"
+                 + " the shard on the data on which it last ran, if that survives. If it has that"
+                 + " data, stop it, run `fenceline external recover --directory D --index I --group"
+                 + " %d --commands execute`, and start it. If that data is lost or damaged, or the"
+                 + " unfinished recovery skips commands or has lost entries, only"
+                 + " --ignore-unreachable resumes the group")
+                .formatted(status.getSequence(), head.getGroup()));
+      }
+      String streamError = status.getStreamError();
+      if (!streamError.isEmpty()
+          && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())
+          && !streamError.startsWith(DeliveryException.Code.UNAVAILABLE.name())) {
+        throw new IOException("its delivery has stopped with " + streamError);
+      }
+      if (status.getIsPositionUnverified() && !isDeclaredCurrent(status, head)) {
+        throw new IOException(
+            ("group=%d has not confirmed the shard's position since the shard started, so its data"
+                 + " may be an old copy that lacks delivered blocks after sequence=%d. If the shard"
+                 + " has the data on which it last ran, stop it, run `fenceline external recover"
+                 + " --directory D --index I --group %1$d --commands execute`, and start it")
+                .formatted(head.getGroup(), status.getSequence()));
+      }
+    }
+  }
+
+  private final RecoveryAccess access;
+  private final Receipt head;
+
+  /** The shards that have answered, in descending order of their progress in the lost history. */
+  private final List<ShardState> states = new ArrayList<>();
+
+  private final Map<Principal, IOException> failures = new LinkedHashMap<>();
+
+  ShardRecords(RecoveryAccess access, Receipt head) {
+    this.access = access;
+    this.head = head;
+  }
+
+  /** Selects the longest record, and reports each other shard that may have delivered more. */
+  void openShards(RecoveryReport report) throws IOException {
+    for (Principal shard : access.listShards(head.getGroup())) {
+      try {
+        states.add(readState(shard));
+      } catch (IOException exception) {
+        failures.put(shard, exception);
+      }
+    }
+    // After an interrupted acceptance, the shard that was behind is the first in the new history.
+    states.sort(
+        Comparator.comparing(
+                (ShardState state) -> state.getRestartEpoch() < Restores.getRestartEpoch(head))
+            .thenComparingLong(ShardState::getRestartEpoch)
+            .thenComparingLong(state -> state.status().getSequence())
+            .reversed());
+    failures.entrySet().stream()
+        // Without any answer, readLongestShard throws the first failure.
+        .skip(states.isEmpty() ? 1 : 0)
+        .forEach(
+            failure ->
+                report.addUnreachable(
+                    RecoverySource.ofShard(failure.getKey()),
+                    "its record was not read, and may be longer than the other shard's: "
+                        + failure.getValue().getMessage()));
+    for (ShardState state : listShorterShards()) {
+      RecoverySource source = RecoverySource.ofShard(state.shard());
+      try {
+        new RestoreLineage(access, head).checkReceipt(state.lastReceipt());
+        state.checkRecordComplete(head);
+        checkImportFinished(states.getFirst(), state);
+      } catch (RestoreLineage.ConflictException exception) {
+        report.addConflict(source, exception);
+      } catch (IOException exception) {
+        report.addUnreachable(source, String.valueOf(exception.getMessage()));
+      }
+    }
+  }
+
+  /** Returns nothing if the group has no shard. */
+  Optional<ShardState> readLongestShard() throws IOException {
+    if (states.isEmpty() && !failures.isEmpty()) {
+      throw failures.values().iterator().next();
+    }
+    return states.isEmpty() ? Optional.empty() : Optional.of(readState(states.getFirst().shard()));
+  }
+
+  /** Returns the page that starts closest to {@code query.from_sequence}. */
+  LedgerRecordPage readPage(LedgerRecordQuery query) throws IOException {
+    ShardState longest = states.getFirst();
+    LedgerRecordPage page = access.readRecordPage(longest.shard(), head.getGroup(), query);
+    for (ShardState state : listShorterShards()) {
+      if (page.getFirstRetainedSequence() > query.getFromSequence()
+          && state.getRestartEpoch() == longest.getRestartEpoch()) {
+        LedgerRecordPage other = access.readRecordPage(state.shard(), head.getGroup(), query);
+        if (other.getFirstRetainedSequence() < page.getFirstRetainedSequence()
+            && other.getNextSequence() > query.getFromSequence()) {
+          page = other.toBuilder().setHasMore(true).build();
+        }
+      }
+    }
+    return page;
+  }
+
+  private List<ShardState> listShorterShards() {
+    return states.stream().skip(1).toList();
+  }
+
+  /** A later history has every block of an earlier one only once its import has finished. */
+  private void checkImportFinished(ShardState longest, ShardState other) throws IOException {
+    if (longest.lastReceipt().getIsSuspended()
+        && other.getRestartEpoch() < longest.getRestartEpoch()
+        && other.getRestartEpoch() >= Restores.getKeptRestartEpoch(head)
+        && other.status().getSequence() > Restores.getLastRestore(head).getKeptSequence()) {
+      throw new IOException(
+          "the record of %s ends in the unfinished import of restart_epoch=%d, and may lack blocks that this shard has. Stop the shard that had delivered less before that restore, and add --ignore-unreachable"
+              .formatted(longest.shard(), longest.getRestartEpoch()));
+    }
+  }
+
+  private ShardState readState(Principal shard) throws IOException {
+    LedgerStatus status = access.readLedgerStatus(shard, head.getGroup());
+    return new ShardState(shard, status, readLastReceipt(shard, status));
+  }
+
+  /** Only the last recovery can be in progress, and none ends while the group is suspended. */
+  private static boolean mayLackBlocks(LedgerStatus status, Receipt head) {
+    return !status.getRecoveriesList().getLast().getIsComplete()
+        && !isDeclaredCurrent(status, head);
+  }
+
+  /**
+   * Returns whether the last recovery has kept every entry, executes commands and covers the
+   * restore in {@code head}.
+   */
+  private static boolean isDeclaredCurrent(LedgerStatus status, Receipt head) {
+    if (status.getRecoveriesCount() == 0) {
+      return false;
+    }
+    LedgerRecovery recovery = status.getRecoveriesList().getLast();
+    return !recovery.getHasLostEntries()
+        && !recovery.getSkipsCommands()
+        && recovery.getEndEpoch() > Restores.getRestartEpoch(head);
+  }
+
+  /** Returns the default instance if the shard has no receipt. It is unverified. */
+  private Receipt readLastReceipt(Principal shard, LedgerStatus status) throws IOException {
+    if (status.getProof().getReceiptsCount() > 0) {
+      return Receipt.parseFrom(status.getProof().getReceipts(0));
+    }
+    // The shard is in the middle of a large delivery, or before its first block.
+    LedgerRecordQuery query =
+        LedgerRecordQuery.newBuilder()
+            .setIncludeBlocks(true)
+            .setFromSequence(status.getSequence())
+            .build();
+    ByteString receipt = ByteString.EMPTY;
+    for (LedgerEntry entry :
+        access.readRecordPage(shard, head.getGroup(), query).getEntriesList()) {
+      receipt =
+          entry.getBlocksCount() == 0 ? receipt : entry.getBlocksList().getLast().getReceipt();
+    }
+    return Receipt.parseFrom(receipt);
+  }
+}

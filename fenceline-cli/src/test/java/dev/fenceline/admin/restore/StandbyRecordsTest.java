@@ -1,0 +1,196 @@
+package dev.fenceline.admin.restore;
+
+import static dev.fenceline.admin.restore.Planner.createLine;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.LedgerRecordPage;
+import dev.fenceline.protocol.wire.LedgerRecordQuery;
+import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.Outage;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The acceptance of a group whose two shards have different records. */
+class StandbyRecordsTest extends RecoveryTestBase {
+  /** Adds a second shard, of group 0. */
+  private static final class StandbyCluster extends EngineCluster {
+    static final Principal STANDBY = Principal.ofConsumer(1);
+
+    final LedgerStatus.Builder standbyStatus = LedgerStatus.newBuilder();
+    List<BlockResults> standbyRecord = List.of();
+    long standbyFirstSequence;
+    boolean isStandbyDown;
+
+    StandbyCluster() {
+      super(
+          ProtocolVersion.LATEST,
+          Map.of(
+              STANDBY,
+              new ClusterConfig.Member(ByteString.EMPTY, "localhost", 2, 0, Set.of(), List.of(0))));
+    }
+
+    void recordStandbyBlocks() {
+      standbyRecord = List.copyOf(groups.get(0).blocks);
+    }
+
+    @Override
+    public LedgerStatus readLedgerStatus(Principal shard, int group) throws IOException {
+      if (!shard.equals(STANDBY)) {
+        return super.readLedgerStatus(shard, group);
+      }
+      if (isStandbyDown) {
+        throw new IOException("timeout");
+      }
+      return createStatus(group, standbyRecord, standbyStatus);
+    }
+
+    @Override
+    public LedgerRecordPage readRecordPage(Principal shard, int group, LedgerRecordQuery query)
+        throws IOException {
+      if (!shard.equals(STANDBY)) {
+        return super.readRecordPage(shard, group, query);
+      }
+      LedgerRecordQuery retained =
+          query.toBuilder()
+              .setFromSequence(Math.max(query.getFromSequence(), standbyFirstSequence))
+              .build();
+      return createPage(group, standbyRecord, retained).toBuilder()
+          .setFirstRetainedSequence(standbyFirstSequence)
+          .build();
+    }
+  }
+
+  private final StandbyCluster shards;
+
+  StandbyRecordsTest() {
+    super(new StandbyCluster());
+    shards = (StandbyCluster) cluster;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "lost_disk, its recovery is unfinished",
+    "old_copy, group=0 has not confirmed the shard's position",
+    "stream_error, its delivery has stopped"
+  })
+  void refusesAShorterRecordThatMayBeIncomplete(String fault, String expectedCause)
+      throws IOException {
+    commitLine();
+    cluster.recordBlocks(0);
+    commitLine();
+    loseGroups(0);
+    switch (fault) {
+      case "lost_disk" ->
+          shards
+              .standbyStatus
+              .addRecoveriesBuilder()
+              .setSkipsCommands(true)
+              .setHasLostEntries(true);
+      case "old_copy" -> shards.standbyStatus.setIsPositionUnverified(true);
+      default -> shards.standbyStatus.setStreamError("POSITION_ACKNOWLEDGED");
+    }
+
+    assertRefused(List.of(), "UNREACHABLE: consumer-1: " + expectedCause);
+
+    cluster.ignoresUnreachable = true;
+    resumeGroups(List.of());
+    assertThat(readBalance(0)).isOne();
+  }
+
+  @Test
+  void readsThePrefixThatTheLongestRecordLacksFromTheOtherShard() throws IOException {
+    commitLine();
+    shards.standbyFirstSequence = getSequence(0) + 1;
+    commitLine();
+    cluster.recordBlocks(0);
+    commitLine();
+    shards.recordStandbyBlocks();
+    loseGroups(0);
+
+    resumeGroups(List.of());
+
+    assertThat(readBalance(0)).isEqualTo(3);
+  }
+
+  @Test
+  void refusesAGapBetweenTheTwoRecords() throws IOException {
+    commitLine();
+    cluster.recordBlocks(0);
+    commitLine();
+    shards.standbyFirstSequence = getSequence(0) + 1;
+    commitLine();
+    shards.recordStandbyBlocks();
+    loseGroups(0);
+
+    assertRefused(List.of(), "its record is pruned");
+  }
+
+  @Test
+  void continuesWithTheLongestRecordAfterTheOtherShardHasEnteredTheNewHistory() throws IOException {
+    interruptImportThatOnlyTheStandbyFollows();
+
+    resumeGroups(List.of());
+
+    assertThat(readBalance(0)).isOne();
+  }
+
+  @Test
+  void refusesARecordThatEndsInAnUnfinishedImportBesideAnEarlierOne() throws IOException {
+    interruptImportThatOnlyTheStandbyFollows();
+    loseGroups(0);
+
+    assertRefused(List.of(), "ends in the unfinished import");
+
+    shards.isStandbyDown = true;
+    cluster.ignoresUnreachable = true;
+    resumeGroups(List.of());
+    assertThat(readBalance(0)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresTheOutagesOfTheLongestJournalThatIsRead(boolean isIgnored) throws IOException {
+    commitLine();
+    cluster.recordBlocks(0);
+    cluster.ledgerStatus.addOutagesBuilder().setResource("T01/z0/crane").setIsDown(true);
+    commitLine();
+    shards.recordStandbyBlocks();
+    shards.standbyStatus.addOutagesBuilder().setResource("T01/z0/gate").setIsDown(true);
+    loseGroups(0);
+    shards.isStandbyDown = true;
+    assertRefused(List.of(), "UNREACHABLE: consumer-1: its record was not read");
+
+    shards.isStandbyDown = isIgnored;
+    cluster.ignoresUnreachable = isIgnored;
+    resumeGroups(List.of());
+
+    assertThat(EngineGroup.streamResults(cluster.groups.get(0).blocks))
+        .flatMap(result -> result.getRestore().getRestoredOutages().getOutages().getOutagesList())
+        .map(Outage::getResource)
+        .containsExactly(isIgnored ? "T01/z0/crane" : "T01/z0/gate");
+  }
+
+  private void interruptImportThatOnlyTheStandbyFollows() throws IOException {
+    commitLine();
+    cluster.recordBlocks(0);
+    loseGroups(0);
+    interruptAcceptance(List.of(), RestoreRequest::hasReinstateResult);
+    shards.recordStandbyBlocks();
+  }
+
+  private void commitLine() {
+    planner.commitEffects(0, false, createLine(0));
+  }
+}
