@@ -52,6 +52,7 @@ final class CertifiedChain {
   final ShardRecords records;
 
   private final RecoverySession session;
+  private final RecordedExecutors executors = new RecordedExecutors();
   private final LongSet outcomeKeys = new LongOpenHashSet();
   private final LongSet partKeys = new LongOpenHashSet();
 
@@ -107,6 +108,7 @@ final class CertifiedChain {
     history.visitBlocks(
         head.receipt(),
         block -> {
+          block.results().forEach(executors::addResult);
           hasDroppedBlock |=
               earlier.isDropped(head.getGroup(), history.getRestartEpoch(), block.origin());
           if (block.isLost() && !hasDroppedBlock) {
@@ -272,6 +274,9 @@ final class CertifiedChain {
    * Has the group repeat the record's outcomes, effects and marks. The group holds the progress.
    */
   void reinstateBlocks(ZoneRecovery zones) throws IOException {
+    // A shard discards the lost blocks once their effects are reinstated, so these steps come
+    // first.
+    session.runSteps(head.receipt(), executors.createSteps());
     List<RestoreRequest.Builder> steps = new ArrayList<>();
     visitRecord(
         block -> {

@@ -30,7 +30,8 @@ final class LedgerHistory {
    * @param receipt the default instance if {@code receiptHash} is null
    * @param receiptHash null for an entry of release 0.1.0, which has no receipts
    * @param isLost false for a block of the group's new history
-   * @param isContiguous false after a gap in the record; {@code results} then has only verdicts
+   * @param isContiguous false after a gap in the record; {@code results} then has only verdicts and
+   *     the states of executors
    */
   record RecordedBlock(
       Receipt receipt,
@@ -262,7 +263,11 @@ final class LedgerHistory {
       List<Result> parsed =
           results.stream()
               .map(StreamBlock::parseResult)
-              .filter(result -> isContiguous || result.hasVerdict())
+              .filter(
+                  result ->
+                      isContiguous
+                          || result.hasVerdict()
+                          || RecordedExecutors.findState(result).isPresent())
               .toList();
       visitor.visitBlock(new RecordedBlock(receipt, origin, parsed, hash, isLost, isContiguous));
     }

@@ -110,6 +110,18 @@ public final class SharedConsumers {
     return restoredOutages;
   }
 
+  /**
+   * Creates a shared consumer of the lost history if the backup lacks it. No instance is active.
+   */
+  public void reinstateConsumer(FailoverState lost) {
+    FailoverState.Builder state = loadState(lost.getSharedConsumer());
+    if (lost.getEpoch() > state.getEpoch()) {
+      state.setEpoch(lost.getEpoch()).setActiveConsumer(lost.getActiveConsumer());
+    }
+    states.put(state.getSharedConsumer(), state.build());
+    isRowChanged = true;
+  }
+
   /** Lists the shared consumers of applications, unless the group has lost their members. */
   List<FailoverState> listApplications() {
     return states.values().stream()

@@ -122,6 +122,13 @@ public final class RestoreRequests {
         }
         yield encodeAnswer(request, answer);
       }
+      case REINSTATE_CONSUMER -> {
+        state.restores.checkImporting(request.getRestartEpoch());
+        state.sharedConsumers.reinstateConsumer(request.getReinstateConsumer());
+        yield encodeAnswer(
+            request,
+            RestoreAnswer.newBuilder().setReinstatedConsumer(request.getReinstateConsumer()));
+      }
       default -> executeCommonStep(sender, request);
     };
   }
