@@ -274,8 +274,6 @@ final class CertifiedChain {
    * Has the group repeat the record's outcomes, effects and marks. The group holds the progress.
    */
   void reinstateBlocks(ZoneRecovery zones) throws IOException {
-    // A shard discards the lost blocks once their effects are reinstated, so these steps come
-    // first.
     session.runSteps(head.receipt(), executors.createSteps());
     List<RestoreRequest.Builder> steps = new ArrayList<>();
     visitRecord(

@@ -68,7 +68,7 @@ final class ShardRecords {
   private final RecoveryAccess access;
   private final Receipt head;
 
-  /** The shards that have answered, in descending order of their progress in the lost history. */
+  /** The shards that have answered, in descending order of their positions. */
   private final List<ShardState> states = new ArrayList<>();
 
   private final Map<Principal, IOException> failures = new LinkedHashMap<>();
@@ -87,11 +87,8 @@ final class ShardRecords {
         failures.put(shard, exception);
       }
     }
-    // After an interrupted acceptance, the shard that was behind is the first in the new history.
     states.sort(
-        Comparator.comparing(
-                (ShardState state) -> state.getRestartEpoch() < Restores.getRestartEpoch(head))
-            .thenComparingLong(ShardState::getRestartEpoch)
+        Comparator.comparingLong(ShardState::getRestartEpoch)
             .thenComparingLong(state -> state.status().getSequence())
             .reversed());
     failures.entrySet().stream()

@@ -12,7 +12,6 @@ import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
-import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +111,7 @@ class StandbyRecordsTest extends RecoveryTestBase {
   @Test
   void readsThePrefixThatTheLongestRecordLacksFromTheOtherShard() throws IOException {
     commitLine();
-    shards.standbyFirstSequence = getSequence(0) + 1;
+    shards.standbyFirstSequence = getSequence(0) + 1L;
     commitLine();
     cluster.recordBlocks(0);
     commitLine();
@@ -129,7 +128,7 @@ class StandbyRecordsTest extends RecoveryTestBase {
     commitLine();
     cluster.recordBlocks(0);
     commitLine();
-    shards.standbyFirstSequence = getSequence(0) + 1;
+    shards.standbyFirstSequence = getSequence(0) + 1L;
     commitLine();
     shards.recordStandbyBlocks();
     loseGroups(0);
@@ -138,17 +137,12 @@ class StandbyRecordsTest extends RecoveryTestBase {
   }
 
   @Test
-  void continuesWithTheLongestRecordAfterTheOtherShardHasEnteredTheNewHistory() throws IOException {
-    interruptImportThatOnlyTheStandbyFollows();
-
-    resumeGroups(List.of());
-
-    assertThat(readBalance(0)).isOne();
-  }
-
-  @Test
   void refusesARecordThatEndsInAnUnfinishedImportBesideAnEarlierOne() throws IOException {
-    interruptImportThatOnlyTheStandbyFollows();
+    commitLine();
+    cluster.recordBlocks(0);
+    loseGroups(0);
+    resumeGroups(List.of());
+    shards.standbyRecord = List.copyOf(cluster.groups.get(0).blocks.subList(0, 1));
     loseGroups(0);
 
     assertRefused(List.of(), "ends in the unfinished import");
@@ -180,14 +174,6 @@ class StandbyRecordsTest extends RecoveryTestBase {
         .flatMap(result -> result.getRestore().getRestoredOutages().getOutages().getOutagesList())
         .map(Outage::getResource)
         .containsExactly(isIgnored ? "T01/z0/crane" : "T01/z0/gate");
-  }
-
-  private void interruptImportThatOnlyTheStandbyFollows() throws IOException {
-    commitLine();
-    cluster.recordBlocks(0);
-    loseGroups(0);
-    interruptAcceptance(List.of(), RestoreRequest::hasReinstateResult);
-    shards.recordStandbyBlocks();
   }
 
   private void commitLine() {
