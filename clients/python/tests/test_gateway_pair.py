@@ -172,7 +172,7 @@ class GatewayPairTest(unittest.TestCase):
         watch = self.enterContext(self.client.watch_effects(self.account))
         events = iter(watch)
         next(events)
-        self.assertIn("fenceline_gateway_effect_streams 1", self.pair.read_metrics(0))
+        wait_until(lambda: "fenceline_gateway_effect_streams 1" in self.pair.read_metrics(0))
         with ThreadPoolExecutor(PLANNER_COUNT) as executor:
             planners = [executor.submit(run_planner) for _ in range(PLANNER_COUNT)]
             try:
@@ -239,6 +239,31 @@ class GatewayPairTest(unittest.TestCase):
         self.assertEqual(self.pair.send_get(url + "/v1/status", old_token).status_code, 401)
         wait_until(lambda: "fenceline_gateway_effect_streams 0" in self.pair.read_metrics(1))
         stream.close()
+
+    def test_shows_the_scheme_of_a_gateway_in_the_status(self) -> None:
+        cluster = get_cluster()
+
+        def read_url() -> str:
+            return str(
+                json.loads(cluster.run_command("cluster", "status", "--json"))["gateway_url"]
+            )
+
+        self.assertRegex(read_url(), "^http://")
+        command = [
+            str(LAUNCHER),
+            "gateway",
+            f"--directory={cluster.directory}",
+            "--coordinator=0",
+            "--port=0",
+            f"--tls-certificate={cluster.certificate_file}",
+            f"--tls-key={cluster.key_file}",
+        ]
+        with cluster.kill_gateway(0), subprocess.Popen(command, env=ENVIRONMENT) as gateway:
+            try:
+                wait_until(lambda: read_url().startswith("https://"))
+            finally:
+                gateway.kill()
+        self.assertRegex(read_url(), "^http://")
 
     def test_serves_a_renewed_certificate(self) -> None:
         self.pair.issue_certificate("gateway")

@@ -40,7 +40,8 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "ADDRESS",
       defaultValue = "${env:FENCELINE_GATEWAY_LISTEN}",
       description =
-          "The address to listen on. Default: $FENCELINE_GATEWAY_LISTEN, or loopback. Any other needs TLS to keep the tokens secret.")
+          "The address to listen on. Default: $FENCELINE_GATEWAY_LISTEN, or loopback. Any other"
+              + " needs TLS to keep the tokens secret.")
   @Nullable String listenHost;
 
   @Option(
@@ -48,7 +49,8 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "FILE",
       defaultValue = "${env:FENCELINE_GATEWAY_TOKENS}",
       description =
-          "The named tokens. Default: $FENCELINE_GATEWAY_TOKENS, or D/keys/coordinator-I.tokens.json once it exists.")
+          "The named tokens. Default: $FENCELINE_GATEWAY_TOKENS, or"
+              + " D/keys/coordinator-I.tokens.json once it exists.")
   @Nullable Path tokensFile;
 
   @Option(
@@ -56,7 +58,8 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "FILE",
       defaultValue = "${env:FENCELINE_GATEWAY_TLS_CERTIFICATE}",
       description =
-          "Serve HTTPS with this PEM certificate chain. Default: $FENCELINE_GATEWAY_TLS_CERTIFICATE.")
+          "Serve HTTPS with this PEM certificate chain. Default:"
+              + " $FENCELINE_GATEWAY_TLS_CERTIFICATE.")
   @Nullable Path certificateFile;
 
   @Option(
@@ -81,6 +84,9 @@ final class GatewayCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "--tls-key needs --tls-certificate");
     }
     ProcessFile.acquire(directory, coordinator);
+    if (certificateFile != null) {
+      ProcessFile.markTls(directory, coordinator);
+    }
     String host =
         Objects.requireNonNullElse(
             listenHost, LocalCluster.getGatewayHost(directory.getConfig(), coordinator));

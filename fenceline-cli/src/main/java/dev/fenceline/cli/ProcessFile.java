@@ -44,10 +44,14 @@ public final class ProcessFile {
   private static final long GRACEFUL_STOP_POSITION = 3;
   private static final long FORCED_STOP_POSITION = 4;
 
+  /** A gateway locks it if it serves HTTPS. */
+  private static final long TLS_POSITION = 5;
+
   /** Closing any channel to a file releases this process's locks on it, so these stay open. */
   private static final Map<Path, FileChannel> OWNED_FILES = new HashMap<>();
 
   private static final Set<Path> LISTENING_FILES = new HashSet<>();
+  private static final Set<Path> TLS_FILES = new HashSet<>();
 
   private ProcessFile() {}
 
@@ -186,6 +190,29 @@ public final class ProcessFile {
     }
     try (FileChannel channel = FileChannel.open(file, READ)) {
       return isLocked(channel, LISTENING_POSITION, true);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Records that this process, which has acquired the file, serves HTTPS for {@code gateway}. */
+  public static synchronized void markTls(ClusterDirectory directory, Principal gateway)
+      throws IOException {
+    Path file = getPath(directory, gateway);
+    Objects.requireNonNull(OWNED_FILES.get(file)).lock(TLS_POSITION, 1, false);
+    TLS_FILES.add(file);
+  }
+
+  /** Returns whether a process runs {@code gateway}, and serves HTTPS. */
+  public static synchronized boolean usesTls(ClusterDirectory directory, Principal gateway) {
+    Path file = getPath(directory, gateway);
+    if (OWNED_FILES.containsKey(file)) {
+      return TLS_FILES.contains(file);
+    }
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      return isLocked(channel, TLS_POSITION, true);
+    } catch (NoSuchFileException exception) {
+      return false;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -3,6 +3,7 @@ package dev.fenceline.cli.cluster;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Principal.Role;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -247,7 +248,7 @@ final class StatusPrinter {
   }
 
   private String getGatewayUrl(Principal coordinator) {
-    return "http://"
+    return (ProcessFile.usesTls(directory, coordinator) ? "https://" : "http://")
         + LocalCluster.getGatewayHost(directory.getConfig(), coordinator)
         + ":"
         + directory.getConfig().getMember(coordinator).port();
