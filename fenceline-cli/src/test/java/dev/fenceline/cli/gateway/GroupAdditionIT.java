@@ -19,6 +19,7 @@ import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Adds a group to a cluster of real processes, none of which restarts. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GroupAdditionIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path root;
 
@@ -69,8 +72,12 @@ class GroupAdditionIT {
             .containsExactly("2", "1");
         assertThat(runCommand("zone list --seconds 1").getOutput())
             .containsPattern("T01/bank +0 +0.0 +1 +[0-9]+\\RT02/bank +1 +0.0 +1 +[0-9]+");
-        await().until(() -> runCommand("cluster health").exitCode() == 0);
-        await().until(() -> gateway.getJson("/v1/status").get("groups").size() == 2);
+        await().atMost(TIMEOUT).until(() -> runCommand("cluster health").exitCode() == 0);
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> gateway.getJson("/v1/status").get("groups").size() == 2);
+
+        assertThat(commitLines(client, "added", "T02/bank").commitTimestamp() % 2).isOne();
 
         restoreFirstGroup(cluster);
         commitLines(client, "restored", "T01/bank", "T02/bank");
@@ -111,7 +118,7 @@ class GroupAdditionIT {
       try (FencelineClient client = FencelineClient.open(root.resolve("hosts/localhost"), 0)) {
         commitLines(client, "late", "T02/bank", "T01/bank");
       }
-      await().until(() -> runCommand("cluster health").exitCode() == 0);
+      await().atMost(TIMEOUT).until(() -> runCommand("cluster health").exitCode() == 0);
     } finally {
       runOnHosts("stop");
     }

@@ -156,6 +156,13 @@ class LimitedGatewayIT {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(() -> gateway.postJson("/v1/decisions/add-branch", addition, 409));
+      ObjectNode withdrawal = createWithdrawal("committing", first);
+      assertThat(
+              gateway
+                  .postJson("/v1/decisions/withdraw-branch", withdrawal, 409)
+                  .get("code")
+                  .asText())
+          .isEqualTo("CLOSED");
       gateway.postJson(
           "/v1/decisions/withdraw-branch",
           createWithdrawal("committing", retry).without("launch_id"),

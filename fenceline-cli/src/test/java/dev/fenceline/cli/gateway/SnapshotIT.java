@@ -120,7 +120,8 @@ class SnapshotIT {
     assertThat(gaps).hasSize(2 + 51);
     assertThat(
             runQuery(
-                    "resource free-windows --prefix T01/quay-1/ --from 0 --to 1200 --min-seconds 1098")
+                    "resource free-windows --prefix T01/quay-1/ --from 0 --to 1200 --min-seconds"
+                        + " 1098")
                 .get("resources"))
         .isEqualTo(gaps);
 
@@ -149,7 +150,8 @@ class SnapshotIT {
     "/v1/resources?holder=a, holder",
     "/v1/leases?prefix=T01/, holder",
     "/v1/free-windows?prefix=T01/&from=0, to",
-    "/v1/free-windows?from=1900000000000&to=1900000001000, milliseconds"
+    "/v1/free-windows?from=1900000000000&to=1900000001000, milliseconds",
+    "/v1/effects?prefix=T01/&cursor=9:1@5, is of other groups"
   })
   void refusesInvalidParameters(String path, String expectedDetail) throws Exception {
     assertThat(gateway.getJson(path, 400).get("detail").asText()).contains(expectedDetail);

@@ -4,6 +4,7 @@ import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
@@ -20,6 +21,7 @@ import dev.fenceline.server.storage.backup.BackupManifest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,19 +68,15 @@ final class RestoredStandbyIT {
       Path backup = backups.resolve("backup");
       runCommand("backup", "--directory", root, "--group=0", "--output", backup).getOutput();
       cluster.stopMember(staleShard);
+      assertThat(recoverFirstShard("--set-down", CRANE).errors()).contains("share their outages");
       runCommand("external", "set-down", "--directory", root, CRANE).getOutput();
       assertThat(commitAndAwaitCommand("lost")).isEqualTo(CommandState.COMMAND_REFUSED);
 
       restoreGroup(cluster, backup);
-      runCommand(
-              "external",
-              "recover",
-              "--directory",
-              root,
-              "--index=0",
-              "--group=0",
-              "--commands=execute")
-          .getOutput();
+      CommandResult refusal = recoverFirstShard("--set-down", CRANE);
+      assertThat(refusal.exitCode()).isOne();
+      assertThat(refusal.errors()).contains("`group accept-restore` replaces the outages");
+      recoverFirstShard().getOutput();
       cluster.start(List.of(staleShard));
       acceptRestore();
 
@@ -125,6 +123,18 @@ final class RestoredStandbyIT {
             sequence)
         .getOutput();
     cluster.start(replicas);
+  }
+
+  private CommandResult recoverFirstShard(String... options) {
+    Stream<String> command =
+        Stream.of(
+            "external",
+            "recover",
+            "--directory=" + root,
+            "--index=0",
+            "--group=0",
+            "--commands=execute");
+    return runCommand(Stream.concat(command, Stream.of(options)).toArray());
   }
 
   private void acceptRestore() {

@@ -53,6 +53,9 @@ final class ChainContents {
 
   final Map<String, List<DeliveredEffect>> effectsByResource = new TreeMap<>();
 
+  /** The reversals in moved zones, whose original effects the constructor does not check. */
+  final List<Effect> movedReversals = new ArrayList<>();
+
   private final ShardMap shardMap;
   private final Violations violations;
 
@@ -130,9 +133,13 @@ final class ChainContents {
       violations.check(
           effectIds.add(id), Invariant.AT_MOST_ONCE, "%s applied %s again", decision, id);
       // After a zone move, the effect can be in another chain than its reversal.
+      boolean isMoved = !shardMap.listMoves(delivered.effect().resource()).isEmpty();
+      if (isMoved && decision.getIsCompensation()) {
+        movedReversals.add(delivered.effect());
+      }
       violations.check(
           effectIds.contains(formatEffectId(delivered.effect(), /* isReversal= */ false))
-              || !shardMap.listMoves(delivered.effect().resource()).isEmpty(),
+              || isMoved,
           Invariant.ATOMICITY,
           "%s applied %s, which is not applied",
           decision,

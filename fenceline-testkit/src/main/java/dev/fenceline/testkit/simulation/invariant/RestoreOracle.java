@@ -51,6 +51,7 @@ public final class RestoreOracle {
   private final List<List<BlockResults>> chains = new ArrayList<>();
   private final Map<ByteString, Map<Integer, List<Effect>>> partsByBranchId = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final Set<Integer> restoredGroups = new TreeSet<>();
 
   /** By receipt, the restart epoch of the first plan that has reinstated the block. */
   private final Map<ByteString, Long> reinstatementEpochs = new HashMap<>();
@@ -115,6 +116,7 @@ public final class RestoreOracle {
     checkSafety();
     chains.set(group, new ArrayList<>(backupChain.stream().limit(keptSequence).toList()));
     unplannedEpochs.put(group, restartEpoch);
+    restoredGroups.add(group);
     namedParts.keySet().removeIf(part -> part.group() == group);
   }
 
@@ -229,6 +231,7 @@ public final class RestoreOracle {
 
   private ChainContents checkSafety() {
     ChainContents contents = readContents(chains);
+    contents.movedReversals.forEach(reversal -> checkMovedReversal(contents, reversal));
     knownOutcomes.forEach(
         (decision, known) ->
             checkOutcome(decision, known, contents.outcomes.getOrDefault(decision, known)));
@@ -302,6 +305,18 @@ public final class RestoreOracle {
         state,
         applied);
     violations.throwFirst();
+  }
+
+  /** Only a restore of a move's source can separate a reversal from its effect. */
+  private void checkMovedReversal(ChainContents contents, Effect reversal) {
+    String id = ChainContents.formatEffectId(reversal, /* isReversal= */ false);
+    violations.check(
+        contents.effectIds.contains(id)
+            || membership.getConfig().getShardMap().listMoves(reversal.resource()).stream()
+                .anyMatch(move -> restoredGroups.contains(move.source())),
+        Invariant.ATOMICITY,
+        "a compensation reversed %s, which is not applied",
+        id);
   }
 
   private void checkOutcome(DecisionKey decision, OutcomeId known, @Nullable OutcomeId actual) {
