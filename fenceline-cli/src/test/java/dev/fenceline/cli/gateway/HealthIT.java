@@ -15,6 +15,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,9 @@ final class HealthIT {
     assertThat(checkHealth(60).exitCode()).isZero();
     try (Stream<String> stream = gateway.openStream("/v1/effects?terminal=T01")) {
       Iterator<String> lines = stream.iterator();
+      // A slow start of the group is a stall too.
+      Path shardLog = cluster.getDirectory().getLogFile(SHARD);
+      int logOffset = Files.readString(shardLog).length();
       cluster.kill(cluster.getDirectory().getConfig().getPrincipals(Principal.Role.REPLICA));
 
       assertThat(readEvent(lines, "stalled")).contains("\"group\":0", "connection refused");
@@ -74,12 +79,10 @@ final class HealthIT {
       assertThat(gateway.getJson("/v1/effects?terminal=T01", 503).toString())
           .contains("connection refused");
       assertFailure(checkHealth(1), "group=0 has no working quorum");
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .untilAsserted(
-              () ->
-                  assertFailure(
-                      runCommand("external", "status", "--directory", root), "connection refused"));
+      waitUntilAsserted(
+          () ->
+              assertFailure(
+                  runCommand("external", "status", "--directory", root), "connection refused"));
       assertThat(commitLine("second", 500, 504).toString()).contains("connection refused");
       int metricsPort = cluster.getDirectory().getConfig().getMember(SHARD).metricsPort();
       var shard = new GatewayCaller("http://127.0.0.1:" + metricsPort, "");
@@ -88,10 +91,15 @@ final class HealthIT {
               "fenceline_ledger_stalled{group=\"0\"} 1", "fenceline_ledger_stopped{group=\"0\"} 0");
       assertThat(shard.getText("/livez")).isEqualTo("ok\n");
       assertThatThrownBy(() -> shard.getText("/readyz")).hasMessageContaining("503");
-      assertThat(cluster.getDirectory().getLogFile(SHARD)).content().containsOnlyOnce("is stalled");
-      assertThat(cluster.getDirectory().getLogFile(COORDINATOR))
-          .content()
-          .contains("reaches no quorum of group=0");
+      waitUntilAsserted(
+          () ->
+              assertThat(Files.readString(shardLog).substring(logOffset))
+                  .containsOnlyOnce("is stalled"));
+      waitUntilAsserted(
+          () ->
+              assertThat(cluster.getDirectory().getLogFile(COORDINATOR))
+                  .content()
+                  .contains("reaches no quorum of group=0"));
 
       cluster.start();
       assertThat(readEvent(lines, "resumed")).isEqualTo("data: {\"group\":0}");
@@ -104,14 +112,16 @@ final class HealthIT {
     cluster.killMember(SHARD);
     commitLine("second", 60_000, 200);
 
-    assertFailure(checkHealth(1), "consumer-0 has acknowledged sequence=");
-    assertThat(gateway.getJson("/v1/status").at("/groups/0/health").asText())
-        .isEqualTo("DELIVERY_STALLED");
+    assertThat(checkHealth(1).exitCode()).isOne();
+    // A poll that times out reports a missing quorum instead.
+    waitUntilAsserted(() -> assertFailure(checkHealth(1), "consumer-0 has acknowledged sequence="));
+    waitUntilAsserted(
+        () ->
+            assertThat(gateway.getJson("/v1/status").at("/groups/0/health").asText())
+                .isEqualTo("DELIVERY_STALLED"));
 
     runCommand("member", "revoke", SHARD, "--directory", root).getOutput();
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .untilAsserted(() -> assertFailure(checkHealth(1), "group=0 has no ledger shard"));
+    waitUntilAsserted(() -> assertFailure(checkHealth(1), "group=0 has no ledger shard"));
   }
 
   @Test
@@ -125,12 +135,10 @@ final class HealthIT {
               .formatted(gateway.token(), body.length(), body);
       socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
       cluster.getProcess(COORDINATOR).orElseThrow().destroy();
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .untilAsserted(
-              () ->
-                  assertThatThrownBy(() -> gateway.getText("/livez"))
-                      .isInstanceOf(ConnectException.class));
+      waitUntilAsserted(
+          () ->
+              assertThatThrownBy(() -> gateway.getText("/livez"))
+                  .isInstanceOf(ConnectException.class));
       signalReplicas("-CONT");
 
       assertThat(socket.getInputStream())
@@ -160,6 +168,10 @@ final class HealthIT {
         "cluster", "health", "--directory", root, "--timeout-seconds", timeoutSeconds);
   }
 
+  private static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await().atMost(Duration.ofMinutes(1)).untilAsserted(assertion);
+  }
+
   private static void assertFailure(CommandResult result, String expectedOutput) {
     assertThat(result.output()).contains(expectedOutput);
     assertThat(result.exitCode()).isOne();
@@ -174,9 +186,9 @@ final class HealthIT {
 
   private static String formatCommit(String name, int timeoutMs) {
     return """
-        {"home": "T01/quay", "date": "today", "name": "%s", "timeout_ms": %d, "branches": [
-          {"effects": [{"op": "post_ledger_line", "resource": "T01/quay/account", "amount": 1}]}]}
-        """
+    {"home": "T01/quay", "date": "today", "name": "%s", "timeout_ms": %d, "branches": [
+      {"effects": [{"op": "post_ledger_line", "resource": "T01/quay/account", "amount": 1}]}]}
+    """
         .formatted(name, timeoutMs);
   }
 

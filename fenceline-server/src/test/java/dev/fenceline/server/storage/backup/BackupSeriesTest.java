@@ -6,7 +6,6 @@ import static dev.fenceline.server.storage.StorageFixture.formatDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
@@ -65,22 +64,19 @@ class BackupSeriesTest {
 
   @Test
   void copiesATableOfARebuiltDatabaseThatRepeatsAName() throws Exception {
-    Path firstTable = findFile(addBackup(2).directory(), ".sst");
+    BackupSeries.Result latest = addBackup(2);
+    Path earlierName;
+    byte value = 1;
     // A compaction races with the store's closing, and can give the table another number.
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              DurableFiles.deleteRecursively(source);
-              writeReplica(new byte[] {2});
-              return findFile(source, ".sst").getFileName().equals(firstTable.getFileName());
-            });
+    do {
+      assertThat(++value).isLessThan((byte) 100);
+      earlierName = findFile(latest.directory(), ".sst").getFileName();
+      DurableFiles.deleteRecursively(source);
+      writeReplica(new byte[] {value});
+      latest = addBackup(2);
+    } while (!findFile(latest.directory(), ".sst").endsWith(earlierName));
 
-    BackupSeries.Result second = addBackup(2);
-
-    assertThat(findFile(second.directory(), ".sst").getFileName())
-        .isEqualTo(firstTable.getFileName());
-    assertThat(restoreValue(second)).containsExactly(2);
+    assertThat(restoreValue(latest)).containsExactly(value);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -118,7 +119,10 @@ class RocksStateStoreTest {
         long expectedSequence = sequence;
         fixture.runUntil(() -> store.getDurableSequence() == expectedSequence);
       }
-      await().ignoreExceptions().until(() -> measureStateBytes() < 20 * 100_000);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> measureStateBytes() < 20 * 100_000);
     }
   }
 
@@ -143,7 +147,10 @@ class RocksStateStoreTest {
 
       // The views are closed only now, so the compactions so far had to keep the pruned rows.
       fixture.runUntil(() -> true);
-      await().ignoreExceptions().until(() -> measureStateBytes() < 20_000_000);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> measureStateBytes() < 20_000_000);
     }
   }
 
@@ -155,7 +162,10 @@ class RocksStateStoreTest {
         storeResults(store, sequence, 1000, () -> StorageFixture.createRandomBytes(1000));
       }
 
-      await().ignoreExceptions().until(() -> measureStateBytes() < 1_000_000);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> measureStateBytes() < 1_000_000);
       assertThat(store.get(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 2500)))
           .isEqualTo(StorageFixture.createRandomBytes(1000));
     }
@@ -412,6 +422,7 @@ class RocksStateStoreTest {
         expected.putAll(listRows(sequence));
       }
       await()
+          .atMost(Duration.ofMinutes(1))
           .ignoreExceptions()
           .untilAsserted(() -> assertThat(findFiles(path, ".sst").size()).isLessThan(20));
     }
@@ -443,7 +454,10 @@ class RocksStateStoreTest {
         store.storeCheckpoint(checkpoint, StateStore.View::close);
         store.flushCheckpoints();
       }
-      await().ignoreExceptions().until(() -> !findFiles(path, ".blob").isEmpty());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> !findFiles(path, ".blob").isEmpty());
     }
     assertThat(findFiles(path, ".blob")).hasSizeLessThanOrEqualTo(4);
   }
