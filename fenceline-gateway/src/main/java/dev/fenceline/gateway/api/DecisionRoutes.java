@@ -227,7 +227,7 @@ public final class DecisionRoutes {
         .trackCommit(launch, launch.commit(commitId, ranking, timeout, format))
         .thenApply(
             outcome -> {
-              aliases.addOutcome(ranking, outcome);
+              aliases.addOutcome(launch.getId(), ranking, outcome);
               return outcome;
             });
   }
