@@ -146,6 +146,16 @@ public final class LedgerClient implements AutoCloseable {
     return !shards.listShards(group).isEmpty();
   }
 
+  /** Lists those of several shards that answer within the timeout. A sole shard is not asked. */
+  public CompletableFuture<List<Principal>> listAnsweringShards(int group) {
+    List<Principal> candidates = listShards(group);
+    return candidates.size() == 1
+        ? CompletableFuture.completedFuture(candidates)
+        : shards
+            .readRoles(group, timeout, role -> {})
+            .thenApply(roles -> candidates.stream().filter(roles::containsKey).toList());
+  }
+
   /** Lists those of several shards that could not take over now. A sole shard is not asked. */
   public CompletableFuture<List<Principal>> listUnhealthyShards(int group) {
     List<Principal> candidates = shards.listShards(group);
@@ -444,21 +454,26 @@ public final class LedgerClient implements AutoCloseable {
   public CompletableFuture<Void> readDeliveries(
       int group, long sinceMicros, DeliveryVisitor visitor) {
     return getRecordShard(group)
-        .thenCompose(
-            shard ->
-                clockSamples.compute(
-                    shard,
-                    (unused, known) ->
-                        known == null || known.isCompletedExceptionally()
-                            ? sampleClock(group, CLOCK_SAMPLE_COUNT)
-                            : known))
+        .thenCompose(shard -> readDeliveries(shard, group, sinceMicros, visitor));
+  }
+
+  /** Like {@link #readDeliveries(int, long, DeliveryVisitor)}, from {@code shard}. */
+  public CompletableFuture<Void> readDeliveries(
+      Principal shard, int group, long sinceMicros, DeliveryVisitor visitor) {
+    return clockSamples
+        .compute(
+            shard,
+            (unused, known) ->
+                known == null || known.isCompletedExceptionally()
+                    ? sampleClock(shard, group, CLOCK_SAMPLE_COUNT)
+                    : known)
         .thenCompose(
             clock -> {
               LedgerRecordQuery.Builder query =
                   LedgerRecordQuery.newBuilder()
                       .setOmitResults(true)
                       .setFromTimeUs(sinceMicros + clock.offsetMicros() - clock.roundTripMicros());
-              return visitDeliveries(group, query, clock.offsetMicros(), visitor);
+              return visitDeliveries(shard, group, query, clock.offsetMicros(), visitor);
             });
   }
 
@@ -598,8 +613,12 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   private CompletableFuture<Void> visitDeliveries(
-      int group, LedgerRecordQuery.Builder query, long offsetMicros, DeliveryVisitor visitor) {
-    return readRecordPage(group, query.build())
+      Principal shard,
+      int group,
+      LedgerRecordQuery.Builder query,
+      long offsetMicros,
+      DeliveryVisitor visitor) {
+    return readRecordPage(shard, group, query.build())
         .thenCompose(
             page -> {
               for (LedgerEntry entry : page.getEntriesList()) {
@@ -609,16 +628,23 @@ public final class LedgerClient implements AutoCloseable {
               }
               return page.getHasMore()
                   ? visitDeliveries(
-                      group, query.setFromSequence(page.getNextSequence()), offsetMicros, visitor)
+                      shard,
+                      group,
+                      query.setFromSequence(page.getNextSequence()),
+                      offsetMicros,
+                      visitor)
                   : CompletableFuture.completedFuture(null);
             });
   }
 
   /** Returns the sample with the shortest round trip among {@code sampleCount} consecutive ones. */
-  private CompletableFuture<ClockSample> sampleClock(int group, int sampleCount) {
+  private CompletableFuture<ClockSample> sampleClock(Principal shard, int group, int sampleCount) {
     long startMicros = getTimeMicros();
-    return sendToRecordShard(
-            group, LedgerRequest.newBuilder().setClock(LedgerClockQuery.getDefaultInstance()))
+    return sendToShard(
+            shard,
+            group,
+            LedgerRequest.newBuilder().setClock(LedgerClockQuery.getDefaultInstance()),
+            timeout)
         .thenCompose(
             reply -> {
               long roundTrip = getTimeMicros() - startMicros;
@@ -626,7 +652,7 @@ public final class LedgerClient implements AutoCloseable {
                   new ClockSample(roundTrip, reply.getTimeUs() - startMicros - roundTrip / 2);
               return sampleCount == 1
                   ? CompletableFuture.completedFuture(sample)
-                  : sampleClock(group, sampleCount - 1)
+                  : sampleClock(shard, group, sampleCount - 1)
                       .thenApply(other -> other.roundTripMicros() < roundTrip ? other : sample);
             });
   }
@@ -696,11 +722,6 @@ public final class LedgerClient implements AutoCloseable {
             known == null || known.isCompletedExceptionally() ? selectShard(group) : known);
   }
 
-  private CompletableFuture<LedgerReply> sendToRecordShard(
-      int group, LedgerRequest.Builder request) {
-    return getRecordShard(group).thenCompose(shard -> sendToShard(shard, group, request, timeout));
-  }
-
   private synchronized CompletableFuture<LedgerReply> sendToShard(
       Principal shard, int group, LedgerRequest.Builder request, Duration requestTimeout) {
     if (isClosed) {
@@ -711,7 +732,8 @@ public final class LedgerClient implements AutoCloseable {
     return reply.copy();
   }
 
-  private List<Principal> listShards(int group) {
+  /** Throws {@link IllegalArgumentException} if no shard consumes {@code group}. */
+  public List<Principal> listShards(int group) {
     List<Principal> candidates = shards.listShards(group);
     if (candidates.isEmpty()) {
       throw new IllegalArgumentException(describeMissingShard(group));

@@ -2,8 +2,9 @@ package dev.fenceline.testkit.bench;
 
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.ledger.LedgerClient;
-import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.testkit.workload.PlannedDecision;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,12 +13,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Remembers each commit in about 30 bytes, and after the run joins them with the external service's
- * record. A decision is delivered once the service has applied its effects of every group.
+ * record. A decision is delivered once, for every group, some shard has saved its effects.
  */
 final class DeliveryLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryLog.class);
@@ -34,9 +36,6 @@ final class DeliveryLog {
 
   /** For each group, the commits whose delivery in it has not been seen. */
   private final Map<Integer, BitSet> undelivered = new TreeMap<>();
-
-  /** For each group, the time of the earliest delivery that was read from the record. */
-  private final Map<Integer, Long> firstDeliveryMicros = new TreeMap<>();
 
   synchronized void addCommit(PlannedDecision plan, BranchId winner, List<Integer> groups) {
     if (plan.category() != PlannedDecision.Category.DISRUPTIVE && !groups.isEmpty()) {
@@ -60,8 +59,9 @@ final class DeliveryLog {
     if (!undelivered.keySet().stream().allMatch(ledger::isConsumed)) {
       return;
     }
-    long[] deliveredMicros = readDeliveryTimes(ledger, run.clock());
-    skipPrunedDeliveries(ledger, run.clock());
+    var records = new DeliveryRecords(ledger, undelivered.keySet());
+    long[] deliveredMicros = readDeliveryTimes(records, run.clock());
+    skipPrunedDeliveries(records, run.clock());
     for (int index = 0; index < deliveredMicros.length; index++) {
       if (skippedIndexes.get(index)) {
         continue;
@@ -75,7 +75,7 @@ final class DeliveryLog {
     }
   }
 
-  private long[] readDeliveryTimes(LedgerClient ledger, RunContext.Clock clock)
+  private long[] readDeliveryTimes(DeliveryRecords records, RunContext.Clock clock)
       throws InterruptedException {
     Long2IntOpenHashMap indexes = new Long2IntOpenHashMap(branchIdPrefixes.size());
     indexes.defaultReturnValue(-1);
@@ -92,16 +92,15 @@ final class DeliveryLog {
       long passStartMicros = clock.convertToUnixMicros(clock.getNanos());
       for (Map.Entry<Integer, BitSet> group : undelivered.entrySet()) {
         BitSet pending = group.getValue();
-        LedgerClient.DeliveryVisitor visitor =
-            (prefix, micros) -> {
-              firstDeliveryMicros.merge(group.getKey(), micros, Math::min);
-              int index = indexes.get(prefix);
-              if (index >= 0) {
-                deliveredMicros[index] = Math.max(deliveredMicros[index], micros);
-                markDelivered(pending, index);
-              }
-            };
-        ledger.readDeliveries(group.getKey(), sinceMicros, visitor).join();
+        IntPredicate isPending = index -> index >= 0 && pending.get(index);
+        Int2LongMap saveMicros =
+            records.readEarliestSaves(group.getKey(), sinceMicros, indexes, isPending);
+        for (Int2LongMap.Entry save : Int2LongMaps.fastIterable(saveMicros)) {
+          int index = save.getIntKey();
+          deliveredMicros[index] = Math.max(deliveredMicros[index], save.getLongValue());
+          pending.clear(index);
+          missingGroupCounts.set(index, missingGroupCounts.getInt(index) - 1);
+        }
       }
       undelivered.values().removeIf(BitSet::isEmpty);
       if (undelivered.isEmpty() || clock.getNanos() > deadlineNanos) {
@@ -113,24 +112,19 @@ final class DeliveryLog {
   }
 
   /** A commit that precedes what is left of a pruned record has an unknown delivery time. */
-  private void skipPrunedDeliveries(LedgerClient ledger, RunContext.Clock clock) {
+  private void skipPrunedDeliveries(DeliveryRecords records, RunContext.Clock clock) {
     int duplicateCount = skippedIndexes.cardinality();
-    LedgerRecordQuery query =
-        LedgerRecordQuery.newBuilder().setFromSequence(Long.MAX_VALUE).build();
     undelivered.forEach(
         (group, pending) -> {
-          Long firstMicros = firstDeliveryMicros.get(group);
-          if (firstMicros != null
-              && ledger.readRecordPage(group, query).join().getFirstRetainedSequence() > 1) {
-            pending.stream()
-                .filter(
-                    index -> clock.convertToUnixMicros(choiceNanos.getLong(index)) < firstMicros)
-                .forEach(skippedIndexes::set);
-          }
+          long firstMicros = records.readRetainedSinceMicros(group);
+          pending.stream()
+              .filter(index -> clock.convertToUnixMicros(choiceNanos.getLong(index)) < firstMicros)
+              .forEach(skippedIndexes::set);
         });
     if (skippedIndexes.cardinality() > duplicateCount) {
       LOGGER.warn(
-          "delivery_latency_ms omits {} commits that precede the external service's retained record; raise `ledger --record-retention-seconds` to measure them",
+          "delivery_latency_ms omits {} commits that precede the external service's retained"
+              + " record; raise `ledger --record-retention-seconds` to measure them",
           skippedIndexes.cardinality() - duplicateCount);
     }
   }
@@ -139,13 +133,6 @@ final class DeliveryLog {
     if (missingGroupCounts.getInt(index) != NEVER_DELIVERED) {
       undelivered.values().forEach(pending -> pending.clear(index));
       skippedIndexes.set(index);
-    }
-  }
-
-  private void markDelivered(BitSet pending, int index) {
-    if (pending.get(index)) {
-      pending.clear(index);
-      missingGroupCounts.set(index, missingGroupCounts.getInt(index) - 1);
     }
   }
 
