@@ -62,6 +62,8 @@ final class GroupExecutor {
   private final ExecutorOptions options;
   private final Function<ClaimedCommand, CompletableFuture<CommandResult>> handler;
   private final FailoverRole role;
+  private final LostCommandCheck lostCommands =
+      new LostCommandCheck(this::openProbe, this::onProbeFailed);
   private final Deque<QueuedReport> reports = new ArrayDeque<>();
   private final Set<String> busyResources = new HashSet<>();
 
@@ -143,6 +145,7 @@ final class GroupExecutor {
 
   void terminate(@Nullable Throwable failure) {
     endSubscription();
+    lostCommands.cancelProbe();
     if (pendingUpdate != null) {
       pendingUpdate.cancel(false);
     }
@@ -187,7 +190,9 @@ final class GroupExecutor {
       endSubscription();
     }
     long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
-    if (subscription == null && isStateCurrent) {
+    if (subscription == null
+        && isStateCurrent
+        && lostCommands.checkHistory(state.getRestartEpoch())) {
       subscribe(new Position(group, finishedSequence, state.getRestartEpoch(), ""));
     }
     queue.removeThrough(state.getFinishedCursor());
@@ -229,6 +234,34 @@ final class GroupExecutor {
             .whenComplete((result, failure) -> onSubscriptionEnded(started, failure));
   }
 
+  private GroupSubscription openProbe(Position start) {
+    var probe =
+        new GroupSubscription(
+            environment, streams, MODE, environment.scheduler()::execute, start, delivery -> {});
+    probe.openStream(start);
+    return probe;
+  }
+
+  private void onProbeFailed(Throwable wrapper) {
+    if (!(wrapper.getCause() instanceof DeliveryException failure)) {
+      terminate(wrapper);
+    } else if (failure.isRetryable()) {
+      refusalMessage = String.valueOf(failure.getMessage());
+      restartAfterDelay();
+    } else if (failure.getCode() == DeliveryException.Code.COMMITS_LOST) {
+      terminate(
+          new DeliveryException(
+              failure.getCode(),
+              group,
+              "a restore has lost commands that may have run, and a retry of their decisions would"
+                  + " run them again; reconcile the equipment, then restart this executor",
+              null,
+              failure));
+    } else {
+      terminate(failure);
+    }
+  }
+
   private void scheduleDelivery(Runnable task) {
     if (queue.isFull()) {
       deferredDelivery = task;
@@ -247,7 +280,11 @@ final class GroupExecutor {
         return;
       }
       var block = (VerifiedBlock) delivered;
+      int commandCount = queue.entries.size();
       queue.addBlock(block);
+      if (queue.entries.size() > commandCount) {
+        lostCommands.recordCommandBlock(block.getPosition());
+      }
       gate.recordSeals(block.block());
       for (FailoverResult result : block.block().listFailoverResults()) {
         role.onStreamState(result.getState());
@@ -359,7 +396,8 @@ final class GroupExecutor {
       update = createAdvance(state);
     } else {
       boolean hasWork = state.getInstanceId() == 0 || queue.hasWorkAfter(state.getFinishedCursor());
-      FailoverAction action = role.selectStandbyAction(hasWork && !isClosing);
+      FailoverAction action =
+          role.selectStandbyAction(hasWork && !isClosing && subscription != null);
       update =
           action == null && reports.isEmpty()
               ? null

@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.delivery.ClaimedCommand;
 import dev.fenceline.client.delivery.CommandResult;
+import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.ExecutorEndpoint;
@@ -58,14 +59,33 @@ final class ExecutorNode extends Node {
             .getTermination()
             .exceptionally(
                 failure -> {
-                  cluster
-                      .getMonitor()
-                      .getViolations()
-                      .report(
-                          Violations.Invariant.COMMAND_FAILOVER,
-                          "the executor of " + getPrincipal() + " failed: " + failure);
+                  onFailure(failure);
                   return null;
                 });
     return consumer.getStreams();
+  }
+
+  /** Only a restore may end an executor. The operator then restarts it. */
+  private void onFailure(Throwable failure) {
+    if (cluster.getMonitor().allowsRestores()
+        && failure.getCause() instanceof DeliveryException cause
+        && cause.getCode() == DeliveryException.Code.COMMITS_LOST) {
+      ExecutorEndpoint failed = getExecutor();
+      cluster.getQueue().schedule(0, () -> restartIfCurrent(failed));
+    } else {
+      cluster
+          .getMonitor()
+          .getViolations()
+          .report(
+              Violations.Invariant.COMMAND_FAILOVER,
+              "the executor of " + getPrincipal() + " failed: " + failure);
+    }
+  }
+
+  private void restartIfCurrent(ExecutorEndpoint failed) {
+    if (isRunning() && failed.equals(executor)) {
+      kill();
+      start();
+    }
   }
 }

@@ -57,6 +57,15 @@ final class SimulatedBackups {
         inputs.add(copyReplica(survivor, List.of(survivor.getPrincipal().index())));
       }
     }
+    return restartGroup(inputs);
+  }
+
+  /** Restarts the group without a survivor's final backup. */
+  void restartFromLastBackup() {
+    restartGroup(List.of(cutDroppedBlocks(backups.getLast())));
+  }
+
+  private boolean restartGroup(List<RestartChoice.Input<Backup>> inputs) {
     RestartChoice<Backup> choice =
         RestartChoice.chooseBackup(inputs, cluster.getMembership().getConfig().log(), group);
     keptSequence = choice.getKeptSequence();

@@ -32,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two instances of a shared consumer, and equipment whose commands a test completes. */
 final class ConsumerFailoverScenarioTest {
@@ -195,6 +197,62 @@ final class ConsumerFailoverScenarioTest {
         "the commands are finished",
         () -> CommandOracle.isFinished(oracle.getChain(0)));
     assertThat(started).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void stopsAfterARestoreOnlyIfItHasLostACommand(
+      boolean isCommandAfterBackup, boolean isRecordLost, @TempDir Path directory) {
+    createInstances(ClusterPlan.createDefault(1));
+    var oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
+    cluster.getMonitor().setRestoreOracle(oracle);
+    var sampler = new RandomSampler(new SplittableRandom(1));
+    var membership = new MembershipOperator(cluster);
+    var workload = new RestoreWorkload(cluster, sampler, oracle, /* movesZones= */ false, _ -> {});
+    var operator = new RecoveryOperator(cluster, oracle, workload, membership, _ -> {});
+    var backups = new SimulatedBackups(cluster, sampler, oracle, 0);
+    RestoreSimulation.declareLedgerShard(cluster, membership);
+    List<ExecutorNode> nodes = List.of(first, second);
+    nodes.forEach(Node::start);
+    List<CompletableFuture<Void>> terminations =
+        nodes.stream().map(node -> node.getExecutor().getTermination()).toList();
+    commitCommand("kept");
+    backups.createBackup();
+    if (isRecordLost) {
+      operator.loseExternalService();
+    }
+    if (isCommandAfterBackup) {
+      commitCommand("lost");
+    }
+    backups.restartFromLastBackup();
+    assertThat(CommandOracle.listCommands(0, oracle.getChain(0))).hasSize(1);
+    do {
+      backups.startAcceptance();
+    } while (!operator.acceptRestores(directory, Set.of(0)));
+
+    cluster.runFor(Duration.ofSeconds(10));
+    commitCommand("new");
+
+    for (CompletableFuture<Void> termination : terminations) {
+      if (isCommandAfterBackup && isRecordLost) {
+        assertThat(termination).isCompletedExceptionally();
+        assertThat(termination.exceptionNow()).hasMessageStartingWith("COMMITS_LOST");
+      } else {
+        assertThat(termination).isNotDone();
+      }
+    }
+  }
+
+  /** Returns once the command has run, and every process has had time to receive it. */
+  private void commitCommand(String name) {
+    Branch branch = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", name));
+    scenario.awaitResult(
+        cluster.getCoordinator(0).getClient().commit(Scenario.createId(name), List.of(branch)));
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the command starts",
+        () -> started.stream().anyMatch(command -> command.text().equals(name)));
+    cluster.runFor(Duration.ofSeconds(2));
   }
 
   @Test

@@ -65,6 +65,10 @@ public final class Monitor {
     restoreOracle = oracle;
   }
 
+  public boolean allowsRestores() {
+    return restoreOracle != null;
+  }
+
   /** A restored group uses its sequences again. */
   public void forgetCheckpoints(int group) {
     checkpointRows.keySet().removeIf(checkpoint -> checkpoint.group() == group);
