@@ -104,7 +104,7 @@ final class DeliveryPlan {
     if (state.getRecoveries().needsRecovery(restore)
         && parseBranches(block).anyMatch(DeliveryPlan::hasCommand)) {
       throw new UncertainCommandException(
-          "group=%d was restored while this shard was stopped or recovering, so nothing shows whether its data is outdated. A command of sequence=%d may have run, or its resource may have been set down. Stop the shard, and run `fenceline external recover --directory D --index I --group %1$d --through-sequence %d` with `--commands execute` if the shard still has the data on which it last ran. Otherwise use `--commands skip`, and correct the outages that `external status` lists with `--set-down` and `--set-up`"
+          "group=%d was restored while this shard was stopped or recovering, so nothing shows whether its data is outdated. A command of sequence=%d may have run, or its resource may have been set down. Stop the shard, and run `fenceline external recover --directory D --index I --group %1$d --through-sequence %d` with `--commands execute` if the shard still has the data on which it last ran. Otherwise use `--commands skip` and, unless the group has standbys, correct the outages that `external status` lists with `--set-down` and `--set-up`"
               .formatted(
                   delivery.position().getGroup(),
                   block.getSequence(),

@@ -8,10 +8,8 @@ import dev.fenceline.protocol.wire.FailoverAction;
 import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.FailoverUpdate;
-import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -25,18 +23,15 @@ public final class ReplicatedShardState {
   /**
    * Returns the group's claims and outages, or nothing before protocol version 4. For a sole shard
    * it starts a new epoch, so that no earlier process can claim another command.
-   *
-   * @param outageChanges the operator's corrections, which shared outages do not allow
    */
   public static Optional<FailoverResult> readState(
-      ClusterConfig config, ConsumerEndpoint consumer, int group, List<Outage> outageChanges)
-      throws IOException {
+      ClusterConfig config, ConsumerEndpoint consumer, int group) throws IOException {
     if (!config.getProtocolVersion().hasConsumerFailover()) {
       return Optional.empty();
     }
     FailoverResult result = submitUpdate(consumer, group, FailoverUpdate.newBuilder());
     if (GroupAssignments.listShards(config, group).size() > 1) {
-      checkSharedOutages(group, result.getState(), outageChanges);
+      checkSharedOutages(group, result.getState());
       return Optional.of(result);
     }
     long instanceId = new SecureRandom().nextLong() | 1;
@@ -61,17 +56,11 @@ public final class ReplicatedShardState {
         result.getAcknowledgedSequence());
   }
 
-  private static void checkSharedOutages(int group, FailoverState state, List<Outage> changes)
-      throws IOException {
+  private static void checkSharedOutages(int group, FailoverState state) throws IOException {
     if (state.getOutages().getIsOverflowed()) {
       throw new IOException(
           "the outages of group=%d exceed %d bytes, so its shards cannot share them; set resources up first"
               .formatted(group, Limits.MAX_OUTAGE_LIST_BYTES));
-    }
-    if (state.hasOutages() && !changes.isEmpty()) {
-      throw new IOException(
-          "the shards of group=%d share their outages; use `external set-down` or `set-up` instead of the options"
-              .formatted(group));
     }
   }
 

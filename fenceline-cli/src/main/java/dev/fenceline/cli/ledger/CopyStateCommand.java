@@ -24,7 +24,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "copy-state",
     description =
-        "Replace a stopped shard's data by a verified copy of the groups' current state. It runs no earlier command. Run it on the shard's host, as the shard's user.")
+        "Replace a stopped shard's data by a verified copy of the groups' current state. It runs no"
+            + " earlier command. Run it on the shard's host, as the shard's user.")
 final class CopyStateCommand implements Callable<Integer> {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
@@ -55,7 +56,10 @@ final class CopyStateCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println(
-            "Only the outages that the group has stored, or else those in this shard's own intact data, are kept. Check `outages` before you start the shard. To correct them, repeat this command with --set-down or --set-up.");
+            "Only the outages that the group has stored, or else those in this shard's own intact"
+                + " data, are kept. Check `outages` before you start the shard. To correct them,"
+                + " repeat this command with --set-down or --set-up, unless the group has"
+                + " standbys.");
     return 0;
   }
 
@@ -67,7 +71,7 @@ final class CopyStateCommand implements Callable<Integer> {
     FailoverResult replicated;
     try (var consumer = NettyClients.openConsumer(directory, options.getShard(), _ -> {})) {
       replicated =
-          ReplicatedShardState.readState(directory.getConfig(), consumer, group, outageChanges)
+          ReplicatedShardState.readState(directory.getConfig(), consumer, group)
               .orElse(FailoverResult.getDefaultInstance());
     }
     List<Outage> outages =

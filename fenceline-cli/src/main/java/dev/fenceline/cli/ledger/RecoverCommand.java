@@ -4,7 +4,6 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.HeadKind;
-import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import dev.fenceline.ledger.ReplicatedShardState;
@@ -36,7 +35,8 @@ import picocli.CommandLine.Spec;
     name = "recover",
     sortOptions = false,
     description =
-        "Let a stopped shard start again after its data was lost, damaged or outdated. Run it on the shard's host, as the shard's user.")
+        "Let a stopped shard start again after its data was lost, damaged or outdated. Run it on"
+            + " the shard's host, as the shard's user.")
 final class RecoverCommand implements Callable<Integer> {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(30);
 
@@ -48,14 +48,17 @@ final class RecoverCommand implements Callable<Integer> {
       required = true,
       paramLabel = "skip|execute",
       description =
-          "What to do with the commands that may have run already. With skip, their state is UNKNOWN. With execute, they may run twice.")
+          "What to do with the commands that may have run already. With skip, their state is"
+              + " UNKNOWN. With execute, they may run twice.")
   String commandPolicy = "";
 
   @Option(
       names = "--through-sequence",
       paramLabel = "N",
       description =
-          "The last block that the shard may have delivered, or 0 if no shard has delivered any. Default and maximum: the last block that a shard has claimed, or the group's head.")
+          "The last block that the shard may have delivered, or 0 if no shard has delivered any."
+              + " Default and maximum: the last block that a shard has claimed, or the group's"
+              + " head.")
   @Nullable Long throughSequence;
 
   @Option(
@@ -89,28 +92,22 @@ final class RecoverCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println(
-            "Outage changes after kept_sequence are lost, unless the group has stored them. Check `outages` before you start the shard. To correct them, repeat this command with --set-down or --set-up.");
+            "Outage changes after kept_sequence are lost, unless the group has stored them. Check"
+                + " `outages` before you start the shard. To correct them, repeat this command with"
+                + " --set-down or --set-up, unless the group has standbys.");
     return 0;
   }
 
   private RecoveryRequest createRequest(
       ClusterDirectory directory, ConsumerEndpoint consumer, int group) throws IOException {
+    List<Outage> outageChanges = options.listOutageChanges(directory, group);
     long maxSequence = Objects.requireNonNullElse(throughSequence, Long.MAX_VALUE);
     Receipt head = maxSequence == 0 ? null : readHead(consumer, group);
-    List<Outage> outageChanges = options.listOutageChanges(directory, group);
-    if (head != null
-        && head.getIsSuspended()
-        && !outageChanges.isEmpty()
-        && GroupAssignments.listShards(directory.getConfig(), group).size() > 1) {
-      throw new IOException(
-          "`group accept-restore` replaces the outages of every shard of group=%d; omit --set-down and --set-up, and use `external set-down` or `set-up` after the acceptance"
-              .formatted(group));
-    }
     boolean skipsCommands = commandPolicy.equals("skip");
     Optional<FailoverResult> replicated =
         head == null || head.getIsSuspended()
             ? Optional.empty()
-            : ReplicatedShardState.readState(directory.getConfig(), consumer, group, outageChanges);
+            : ReplicatedShardState.readState(directory.getConfig(), consumer, group);
     long lastSequence = head == null ? 0 : head.getSequence();
     if (replicated.isPresent()) {
       long claimedSequence = ReplicatedShardState.getLastClaimedSequence(replicated.get());

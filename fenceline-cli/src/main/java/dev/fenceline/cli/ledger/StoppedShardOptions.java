@@ -2,6 +2,7 @@ package dev.fenceline.cli.ledger;
 
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.ProcessFile;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
@@ -72,10 +73,19 @@ final class StoppedShardOptions {
     return directory;
   }
 
-  List<Outage> listOutageChanges(ClusterDirectory directory, int group) {
-    return listOutageChanges().stream()
-        .filter(outage -> directory.getConfig().getGroup(outage.getResource()) == group)
-        .toList();
+  /** Throws if {@code group} has several shards, since a change would reach only this journal. */
+  List<Outage> listOutageChanges(ClusterDirectory directory, int group) throws IOException {
+    List<Outage> changes =
+        listOutageChanges().stream()
+            .filter(outage -> directory.getConfig().getGroup(outage.getResource()) == group)
+            .toList();
+    if (!changes.isEmpty()
+        && GroupAssignments.listShards(directory.getConfig(), group).size() > 1) {
+      throw new IOException(
+          "the shards of group=%d share their outages; omit --set-down and --set-up, and use `external set-down` or `set-up` once a shard runs. After a restore, wait until `group accept-restore` replaces the outages"
+              .formatted(group));
+    }
+    return changes;
   }
 
   private List<Outage> listOutageChanges() {
