@@ -1,11 +1,13 @@
-# Lost versions of a moved zone are reported as retryable
+# Lost versions of a moved zone were reported as retryable
 
-**Found** by a model-run tester. The bug is open.
+**Found** by a model-run tester.
 
-**Symptom.** After a restore of a move's source that has lost versions of a resource, a history read from such a version is always `UNAVAILABLE`. The acceptance refuses that backup without `--ignore-unreachable`.
+**Symptom.** After a restore of a move's source that has lost versions of a resource, a history read from such a version was always `UNAVAILABLE`. The acceptance refuses that backup without `--ignore-unreachable`.
 
-**Cause.** `HistoryReader.readFormerOwners` throws `UNAVAILABLE` once every former owner in its shard map lacks the version.
+**Cause.** `HistoryReader.readFormerOwners` threw `UNAVAILABLE` once every former owner in its shard map lacked the version.
 
-**Rejected.** Throwing `EFFECTS_LOST` there: a client that has missed a move away and back gets the same answers, and would report existing versions as lost. The reader must first establish that its shard map is current.
+**Fix.** The owner's answer names the resource's last move. A client that knows that move has asked every former owner, and fails with `EFFECTS_LOST`.
 
-**Test.** `ZoneRestoreScenarioTest.reportsVersionsThatTheSourceHasLostAsFinal`, which is expected to fail.
+**Rejected.** Throwing `EFFECTS_LOST` without that condition: a client that has missed a move away and back gets the same answers, and would report existing versions as lost.
+
+**Test.** `ZoneRestoreScenarioTest.reportsVersionsThatTheSourceHasLostAsFinal`.

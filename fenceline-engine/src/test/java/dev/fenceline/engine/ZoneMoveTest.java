@@ -362,7 +362,12 @@ class ZoneMoveTest {
         .containsExactly(69L, 70L);
     assertThat(owner.readHistory(ACCOUNT, 69, 100).getForeignVersion()).isEqualTo(75);
     assertThat(owner.readHistory(ACCOUNT, 73, 100))
-        .isEqualTo(HistoryAnswer.newBuilder().setHasMore(true).setForeignVersion(75).build());
+        .isEqualTo(
+            HistoryAnswer.newBuilder()
+                .setHasMore(true)
+                .setForeignVersion(75)
+                .setLastMoveId(moves.getMove().id())
+                .build());
     assertThat(owner.readHistory(ACCOUNT, 76, 100).getRecordsList())
         .extracting(HistoryRecord::getCommitTimestamp)
         .hasSize(70)

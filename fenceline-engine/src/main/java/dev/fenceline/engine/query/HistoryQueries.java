@@ -6,6 +6,7 @@ import dev.fenceline.engine.resource.Resource;
 import dev.fenceline.engine.rules.ExecutionRules;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -78,6 +79,10 @@ final class HistoryQueries {
     state.budget.addCost(readBytes);
     if (gap != null && version == endVersion) {
       answer.setForeignVersion(gap.getLastVersion());
+      state.ownership.getShardMap().listMoves(query.getResource()).stream()
+          .mapToInt(ZoneMove::id)
+          .max()
+          .ifPresent(answer::setLastMoveId);
     }
     return answer.setHasMore(version <= resource.version).build();
   }

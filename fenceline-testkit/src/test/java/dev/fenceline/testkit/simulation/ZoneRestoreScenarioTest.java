@@ -18,7 +18,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneRestoreScenarioTest {
   private final Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
@@ -60,9 +59,6 @@ class ZoneRestoreScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Lost versions look like those of a move that the client has not learned",
-      withExceptions = AssertionError.class)
   void reportsVersionsThatTheSourceHasLostAsFinal(@TempDir Path directory) {
     FencelineClient client = cluster.getCoordinator(0).getClient();
     for (int group = 0; group < 2; group++) {

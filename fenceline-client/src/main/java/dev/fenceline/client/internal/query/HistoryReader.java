@@ -40,24 +40,39 @@ final class HistoryReader {
                           owners.stream()
                               .distinct()
                               .filter(group -> group != getOwner())
-                              .iterator())
+                              .iterator(),
+                          answer)
                       .thenCompose(page -> findLaterVersions(page, answer.getForeignVersion()));
             });
   }
 
-  private CompletableFuture<QueryResult> readFormerOwners(Iterator<Integer> groups) {
+  private CompletableFuture<QueryResult> readFormerOwners(
+      Iterator<Integer> groups, HistoryAnswer gap) {
     if (!groups.hasNext()) {
-      throw new FencelineException(
-          FencelineException.Code.UNAVAILABLE,
-          "no group that has held %s has version=%d"
-              .formatted(Names.quote(query.getResource()), query.getFromVersion()));
+      throw createGapFailure(gap);
     }
     return runQuery(groups.next(), query.toBuilder().setAllowsFormerOwner(true).build())
         .thenCompose(
             result ->
                 startsAtQuery(result.answer().getHistory())
                     ? CompletableFuture.completedFuture(result)
-                    : readFormerOwners(groups));
+                    : readFormerOwners(groups, gap));
+  }
+
+  /** A client that knows the owner's last move has asked every group that gave a version. */
+  private FencelineException createGapFailure(HistoryAnswer gap) {
+    String problem =
+        "no group that has held %s has version=%d"
+            .formatted(Names.quote(query.getResource()), query.getFromVersion());
+    boolean knowsEveryOwner =
+        shardMap.listMoves(query.getResource()).stream()
+            .anyMatch(move -> move.id() == gap.getLastMoveId());
+    return knowsEveryOwner
+        ? new FencelineException(
+            FencelineException.Code.EFFECTS_LOST,
+            "%s, because a restore has lost it; the current group's history continues at version=%d"
+                .formatted(problem, gap.getForeignVersion() + 1))
+        : new FencelineException(FencelineException.Code.UNAVAILABLE, problem);
   }
 
   /** A group's page ends with its own versions, and a former owner knows of no later ones. */
