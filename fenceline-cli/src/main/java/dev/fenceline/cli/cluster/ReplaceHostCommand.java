@@ -159,6 +159,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
     checkMembers(session, replacement, unfinished.isPresent() ? unmoved : replacement.members());
     if (unfinished.isEmpty()) {
       replacement.retireBundles(session.getDirectory());
+      ReplacedHosts.addHost(session.getDirectory(), oldHost);
       replacement.saveTo(session.getDirectory());
     }
     for (Principal member : unmoved) {

@@ -4,6 +4,7 @@ import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.GroupBundles;
 import dev.fenceline.cli.cluster.GroupPlacement;
+import dev.fenceline.cli.cluster.ReplacedHosts;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -104,6 +105,7 @@ public final class AddGroupCommand extends ChangeCommand {
         hostFile != null || !hasHostList,
         "this cluster has a host list, so the group needs --hosts");
     Map<Principal, Member> members = GroupPlacement.placeMembers(config, hostFile, basePort);
+    ReplacedHosts.checkHosts(directory, members.values().stream().map(Member::host).toList());
     for (Member member : members.values()) {
       checkUsage(
           hasHostList || InetAddress.getByName(member.host()).isLoopbackAddress(),

@@ -111,6 +111,20 @@ class ReplaceHostIT {
     assertThat(ClusterFileReader.readFile(peer.getClusterFile())).isEqualTo(original);
     assertThat(peer.reloadFiles().getConfig()).isEqualTo(readConfig());
     assertThat(readConfig().getMember(leader).site()).isEqualTo("s9");
+    checkGroupAdditionRefusesReplacedHosts(leaderHost, LEDGER_HOST);
+  }
+
+  private void checkGroupAdditionRefusesReplacedHosts(String... replacedHosts) throws IOException {
+    ClusterConfig config = readConfig();
+    CommandResult addition =
+        runCommand(
+            "group",
+            "add",
+            "--directory=" + root.resolve("operator"),
+            "--hosts=" + root.resolve("hosts.txt"));
+    assertThat(addition.exitCode()).isNotZero();
+    assertThat(addition.errors()).contains("has retired the hosts").contains(replacedHosts);
+    assertThat(readConfig()).isEqualTo(config);
   }
 
   private void startCluster() throws Exception {
