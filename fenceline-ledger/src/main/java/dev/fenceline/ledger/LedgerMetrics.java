@@ -40,7 +40,18 @@ final class LedgerMetrics
         .map(sample -> sample.status().getStreamError())
         .filter(error -> !error.isEmpty())
         .findFirst()
+        .or(() -> describeUnhealthyGroup(samples))
         .orElse(null);
+  }
+
+  private static Optional<String> describeUnhealthyGroup(Map<Integer, GroupSample> samples) {
+    return samples.entrySet().stream()
+        .filter(entry -> !entry.getValue().role().getIsHealthy())
+        .findFirst()
+        .map(
+            entry ->
+                "group=%d is at sequence=%d, and has yet to verify its position or to complete a recovery"
+                    .formatted(entry.getKey(), entry.getValue().status().getSequence()));
   }
 
   private static void addGroup(Scrape scrape, int group, GroupSample sample) {
