@@ -7,8 +7,10 @@ import ssl
 import subprocess
 import tempfile
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from signal import SIGKILL, SIGTERM, Signals
 
@@ -60,7 +62,7 @@ class GatewayPair:
         self.write_tokens(self.tokens)
         for index in range(2):
             self.start_gateway(index)
-        self.url = self._start_proxy()
+        self.url = self.start_proxy(self.ports)
 
     def issue_certificate(self, name: str) -> None:
         self._run_openssl(
@@ -102,23 +104,45 @@ class GatewayPair:
         gateway = Gateway(self.url, self.tokens[access])
         return Client(gateway, ca_file=self.ca_file, timeout_seconds=120)
 
-    def _start_proxy(self) -> str:
+    def start_proxy(self, upstream_ports: list[int]) -> str:
         port = find_free_port()
-        (self.directory / "fenceline.conf").write_text(
+        prefix = self.directory / f"nginx-{port}"
+        prefix.mkdir()
+        (prefix / "fenceline.conf").write_text(
             (ROOT / "deploy/nginx/fenceline.conf")
             .read_text()
-            .replace("10.0.0.11:7030", f"127.0.0.1:{self.ports[0]}")
-            .replace("10.0.0.12:7030", f"127.0.0.1:{self.ports[1]}")
+            .replace("10.0.0.11:7030", f"127.0.0.1:{upstream_ports[0]}")
+            .replace("10.0.0.12:7030", f"127.0.0.1:{upstream_ports[1]}")
             .replace("listen 443", f"listen 127.0.0.1:{port}")
             .replace("/etc/nginx/fenceline", str(self.directory))
         )
-        (self.directory / "nginx.conf").write_text(NGINX_CONFIG)
-        self._start_process(
-            ["nginx", "-p", str(self.directory), "-c", "nginx.conf", "-e", "error.log"]
-        )
+        (prefix / "nginx.conf").write_text(NGINX_CONFIG)
+        self._start_process(["nginx", "-p", str(prefix), "-c", "nginx.conf", "-e", "error.log"])
         url = f"https://127.0.0.1:{port}"
         wait_until(lambda: self._is_ready(url))
         return url
+
+    def start_stub(self, name: str, delay_seconds: float) -> int:
+        """Returns the port of a server that echoes its name and each path, /v1 after a delay."""
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                time.sleep(delay_seconds if self.path.startswith("/v1") else 0)
+                body = f"{name} {self.path}".encode()
+                # The proxy has closed the connection of a request that timed out.
+                with contextlib.suppress(OSError):
+                    self.send_response(200)
+                    self.send_header("Content-Length", str(len(body)))
+                    self.end_headers()
+                    self.wfile.write(body)
+
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(self.directory / "gateway.crt", self.directory / "gateway.key")
+        server = self._cleanup.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        self._cleanup.callback(server.shutdown)
+        return server.server_port
 
     def _run_openssl(self, options: str) -> None:
         command = f"openssl req -x509 -newkey rsa:2048 -nodes {options}"
@@ -208,6 +232,17 @@ class GatewayPairTest(unittest.TestCase):
             return any("openapi" in line for line in lines)
 
         wait_until(is_serving)
+
+    def test_extends_the_timeout_only_for_a_long_wait(self) -> None:
+        url = self.pair.start_proxy(
+            [self.pair.start_stub("first", 30), self.pair.start_stub("second", 0)]
+        )
+        long_wait, short_wait = (f"/v1/decisions/commands?wait_ms={ms}" for ms in (30_000, 1000))
+        with ThreadPoolExecutor(2) as executor:
+            bodies = executor.map(
+                lambda path: self.pair.send_get(url + path, "none").text, [long_wait, short_wait]
+            )
+        self.assertEqual(list(bodies), [f"first {long_wait}", f"second {short_wait}"])
 
     def test_limits_each_token_to_its_access(self) -> None:
         self.client.commit(create_decision(), [self.branch])

@@ -43,7 +43,8 @@ public final class AddGroupCommand extends ChangeCommand {
       names = "--base-port",
       paramLabel = "PORT",
       description =
-          "Each member gets its host's first unassigned ports from this one. Default: the cluster's lowest.")
+          "Each member gets its host's first unassigned ports from this one. Default: the cluster's"
+              + " lowest.")
   int basePort;
 
   @Option(
