@@ -32,13 +32,14 @@ class MemoryLimitsTest {
   private final long cacheBytes =
       RowCache.computeSpillThreshold(Setting.ENGINE_CACHE_BYTES.getDefaultValue());
   private final long unsettledBytes =
-      getConstant("engine.Quotas.TOTAL_BYTES")
-          + getConstant("engine.Quotas.RESERVE_BYTES")
-          + COORDINATOR_COUNT * getConstant("engine.Quotas.GUARANTEED_BYTES");
+      getConstant("engine.resource.Quotas.TOTAL_BYTES")
+          + getConstant("engine.resource.Quotas.RESERVE_BYTES")
+          + COORDINATOR_COUNT * getConstant("engine.resource.Quotas.GUARANTEED_BYTES");
   private final long unsettledEffectCount =
-      unsettledBytes / getConstant("engine.Quotas.LIMIT_BYTES_PER_EFFECT");
+      unsettledBytes / getConstant("engine.resource.Quotas.LIMIT_BYTES_PER_EFFECT");
   private final long blockCost =
-      getConstant("engine.BlockBudget.LIMIT") + getConstant("engine.BlockBudget.RESERVE");
+      getConstant("engine.access.BlockBudget.LIMIT")
+          + getConstant("engine.access.BlockBudget.RESERVE");
   private final long provisionalBytes =
       Setting.PROVISIONAL_TOTAL_BYTES.getDefaultValue()
           + Setting.PROVISIONAL_TOTAL_BYTES.getDefaultValue()
@@ -54,7 +55,7 @@ class MemoryLimitsTest {
     limits.put("resources and lease pages", cacheBytes);
     limits.put(
         "decision filters and occupancy cache",
-        getConstant("engine.DecisionFilter.MAX_TOTAL_WORD_COUNT") * Long.BYTES
+        getConstant("engine.decision.DecisionFilter.MAX_TOTAL_WORD_COUNT") * Long.BYTES
             + Long.highestOneBit(Setting.ENGINE_CACHE_BYTES.getDefaultValue() / 16));
     limits.put(
         "reservations, queued commits and claims",
@@ -72,10 +73,10 @@ class MemoryLimitsTest {
         parsedBytesPerByte * getConstant("server.replica.BlockSize.MAX_BATCH_BYTES")
             + (unsettledBytes
                     + Limits.MAX_BLOCK_BYTES
-                    + getConstant("engine.CommitOrder.BACKLOG_BYTES_PER_BLOCK"))
+                    + getConstant("engine.commit.CommitOrder.BACKLOG_BYTES_PER_BLOCK"))
                 * 3
                 / 2
-            + blockCost / getConstant("engine.BlockBudget.ANSWER_BYTE_COST"));
+            + blockCost / getConstant("engine.access.BlockBudget.ANSWER_BYTE_COST"));
     limits.put(
         "uncommitted blocks",
         2 * getConstant("consensus.BlockLimits.MAX_HELD_BYTES")
@@ -141,14 +142,14 @@ class MemoryLimitsTest {
 
   @Test
   void fitsTheResourcesThatCannotBeEvictedInTheCache() {
-    long resourceBytes = getConstant("engine.Resource.BASE_BYTES");
+    long resourceBytes = getConstant("engine.resource.Resource.BASE_BYTES");
     long changedCount =
-        getConstant("engine.ResourceRedoLog.MAX_DIRTY_RESOURCES")
-            + blockCost / (resourceBytes + getConstant("engine.BlockBudget.EFFECT_COST"));
+        getConstant("engine.table.ResourceRedoLog.MAX_DIRTY_RESOURCES")
+            + blockCost / (resourceBytes + getConstant("engine.access.BlockBudget.EFFECT_COST"));
     assertThat(
             (unsettledEffectCount
                     + changedCount
-                    + getConstant("engine.CommitBacklog.MAX_RESOURCE_COUNT"))
+                    + getConstant("engine.table.CommitBacklog.MAX_RESOURCE_COUNT"))
                 * resourceBytes)
         .isLessThanOrEqualTo(cacheBytes);
   }
