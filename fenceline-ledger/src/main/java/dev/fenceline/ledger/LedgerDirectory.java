@@ -11,6 +11,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.LedgerEntry;
@@ -65,7 +66,7 @@ public final class LedgerDirectory {
     for (int group : groups) {
       Journal.format(getGroupDirectory(group));
     }
-    Journal.syncDirectory(root);
+    DurableFiles.syncFile(root);
   }
 
   /** Returns whether every group's journal is as {@link #format} left it. */
@@ -293,8 +294,7 @@ public final class LedgerDirectory {
       Files.move(
           directory, createSiblingPath(directory, "replaced"), StandardCopyOption.ATOMIC_MOVE);
     }
-    Files.move(replacement, directory, StandardCopyOption.ATOMIC_MOVE);
-    Journal.syncDirectory(root);
+    DurableFiles.renameFile(replacement, directory);
   }
 
   /** Throws unless the journal is intact, and this shard is the one that may continue it. */
@@ -371,6 +371,6 @@ public final class LedgerDirectory {
     Files.createDirectories(root);
     secureRoot();
     Files.writeString(root.resolve(ownerName), "");
-    Journal.syncDirectory(Objects.requireNonNull(root.getParent()));
+    DurableFiles.syncFile(Objects.requireNonNull(root.getParent()));
   }
 }

@@ -2,12 +2,12 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.PlanChunk;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RecoveryPlan;
 import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

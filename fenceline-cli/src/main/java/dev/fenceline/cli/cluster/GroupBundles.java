@@ -4,7 +4,7 @@ import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

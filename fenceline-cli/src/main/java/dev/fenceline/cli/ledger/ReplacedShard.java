@@ -5,7 +5,7 @@ import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -9,8 +9,8 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.MembershipChange;
-import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +116,8 @@ public final class MemberCommand {
       if (!session.getConfig().members().containsKey(getMember())) {
         throw new ConfigException(
             memberName
-                + " is not a member. If its entry was deleted by hand, restore it in this directory, so that its key can be retired");
+                + " is not a member. If its entry was deleted by hand, restore it in this"
+                + " directory, so that its key can be retired");
       }
       session.publishChange(
           shardHold.applyTo(

@@ -13,7 +13,7 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import java.io.IOException;

@@ -14,7 +14,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
 import dev.fenceline.server.storage.backup.LogSummary;

@@ -1,6 +1,7 @@
 package dev.fenceline.ledger.storage;
 
 import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -156,12 +157,6 @@ public final class Journal implements Closeable {
     }
   }
 
-  public static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel directoryChannel = FileChannel.open(directory)) {
-      directoryChannel.force(true);
-    }
-  }
-
   public void appendEntry(LedgerEntry entry) throws IOException {
     beginWrite();
     isSynced = false;
@@ -228,7 +223,7 @@ public final class Journal implements Closeable {
       isSynced = false;
       sync();
       Files.delete(file);
-      syncDirectory(directory);
+      DurableFiles.syncFile(directory);
     }
   }
 
@@ -284,7 +279,7 @@ public final class Journal implements Closeable {
     Path file = Segments.getFile(directory, key);
     channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.APPEND);
     segments.put(key, file);
-    syncDirectory(directory);
+    DurableFiles.syncFile(directory);
     hasFailed = false;
   }
 

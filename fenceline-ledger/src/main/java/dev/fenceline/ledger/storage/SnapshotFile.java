@@ -1,6 +1,7 @@
 package dev.fenceline.ledger.storage;
 
 import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -121,7 +121,6 @@ public final class SnapshotFile {
       output.flush();
       stream.getChannel().force(false);
     }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    Journal.syncDirectory(directory);
+    DurableFiles.renameFile(temporaryFile, file);
   }
 }

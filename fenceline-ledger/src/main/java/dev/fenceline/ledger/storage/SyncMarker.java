@@ -1,11 +1,11 @@
 package dev.fenceline.ledger.storage;
 
 import dev.fenceline.protocol.crypto.Checksums;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +50,7 @@ record SyncMarker(long segmentKey, long offset, long firstKey, boolean isPrefixL
 
   /** Creates or replaces the file atomically. */
   void createFile(Path directory) throws IOException {
-    Path temporaryFile = directory.resolve("sync-marker.tmp");
-    Files.write(temporaryFile, encodeMarker(), StandardOpenOption.CREATE, StandardOpenOption.DSYNC);
-    Files.move(temporaryFile, getFile(directory), StandardCopyOption.ATOMIC_MOVE);
-    Journal.syncDirectory(directory);
+    DurableFiles.replaceFile(getFile(directory), encodeMarker());
   }
 
   void overwriteFile(Path directory) throws IOException {

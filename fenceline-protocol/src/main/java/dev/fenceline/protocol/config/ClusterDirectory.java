@@ -6,6 +6,7 @@ import dev.fenceline.protocol.crypto.CertificateAuthority;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.crypto.Pem;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -100,7 +101,7 @@ public final class ClusterDirectory {
     if (saved.mergeWith(config, fileConfig).equals(saved)) {
       return true;
     }
-    ConfigFiles.createDirectories(dataRoot);
+    DurableFiles.createDirectories(dataRoot);
     try (LockFile lock = LockFile.tryAcquire(dataRoot, "membership.json.lock")) {
       if (lock != null) {
         writeChanges(getLearnedFile(), readChanges(getLearnedFile()).mergeWith(config, fileConfig));
@@ -114,7 +115,7 @@ public final class ClusterDirectory {
    * bundle of no other member overwrites. So bundles can be copied to a host in any order.
    */
   public void saveBundleFiles(Principal member) throws IOException {
-    ConfigFiles.createDirectories(getBundledChangesDirectory());
+    DurableFiles.createDirectories(getBundledChangesDirectory());
     writeChanges(
         getBundledChangesDirectory().resolve(member + ".json"),
         new LearnedChanges(config.log().listChangesAfter(0), Map.of()));
@@ -279,7 +280,7 @@ public final class ClusterDirectory {
 
   /** Creates the key directory of {@code bundle}, with the private keys of {@code members}. */
   public void copyKeys(ClusterDirectory bundle, List<Principal> members) throws IOException {
-    ConfigFiles.createDirectories(bundle.getRoot());
+    DurableFiles.createDirectories(bundle.getRoot());
     Files.copy(getKeyDirectory(), bundle.getKeyDirectory(), StandardCopyOption.COPY_ATTRIBUTES);
     for (Principal member : members) {
       Files.copy(

@@ -1,14 +1,12 @@
 package dev.fenceline.protocol.config;
 
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -32,24 +30,9 @@ public final class ConfigFiles {
     try {
       Files.setPosixFilePermissions(temporary, PosixFilePermissions.fromString("rw-r--r--"));
       Files.writeString(temporary, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.renameFile(temporary, file);
     } finally {
       Files.deleteIfExists(temporary);
-    }
-    syncPath(directory);
-  }
-
-  /** Creates {@code directory} and its missing ancestors, and syncs their entries. */
-  public static void createDirectories(Path directory) throws IOException {
-    Path existing = directory.toAbsolutePath();
-    List<Path> changedDirectories = new ArrayList<>();
-    while (!Files.exists(existing)) {
-      existing = Objects.requireNonNull(existing.getParent());
-      changedDirectories.add(existing);
-    }
-    Files.createDirectories(directory);
-    for (Path changed : changedDirectories) {
-      syncPath(changed);
     }
   }
 
@@ -66,15 +49,9 @@ public final class ConfigFiles {
   static void syncKeys(ClusterDirectory directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory.getKeyDirectory())) {
       for (Path path : paths.toList()) {
-        syncPath(path);
+        DurableFiles.syncFile(path);
       }
     }
-    syncPath(directory.getRoot());
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
+    DurableFiles.syncFile(directory.getRoot());
   }
 }

@@ -5,6 +5,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.CertificateAuthority;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.crypto.Pem;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -34,7 +35,7 @@ public final class MemberSecrets {
 
   /** Writes the member's key files, and replaces any that it had. */
   public void writeTo(ClusterDirectory directory) throws IOException {
-    ConfigFiles.createDirectories(directory.getRoot());
+    DurableFiles.createDirectories(directory.getRoot());
     Files.createDirectories(
         directory.getKeyDirectory(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

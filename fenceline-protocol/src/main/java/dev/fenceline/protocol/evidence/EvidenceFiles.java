@@ -10,6 +10,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.SignedJson;
 import dev.fenceline.protocol.config.ConfigFiles;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.Evidence;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class EvidenceFiles {
     Path file =
         directory.resolve(
             "group-%d-%s.json".formatted(fork.group(), Digests.formatHex(digest.substring(0, 8))));
-    ConfigFiles.createDirectories(directory);
+    DurableFiles.createDirectories(directory);
     ConfigFiles.writePublicFile(file, Json.formatIndented(formatFork(fork)) + "\n");
     return file;
   }
@@ -68,8 +69,9 @@ public final class EvidenceFiles {
       return Optional.empty();
     } catch (InvalidCertificateException exception) {
       throw new IOException(
-          ("the saved evidence %s does not verify: %s. Replace a damaged file by another member's copy, "
-                  + "or an outdated cluster.json by the current one; remove evidence of another cluster")
+          ("the saved evidence %s does not verify: %s. Replace a damaged file by another member's"
+               + " copy, or an outdated cluster.json by the current one; remove evidence of another"
+               + " cluster")
               .formatted(file, exception.getMessage()),
           exception);
     }

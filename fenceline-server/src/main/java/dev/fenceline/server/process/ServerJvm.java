@@ -1,6 +1,6 @@
 package dev.fenceline.server.process;
 
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.SystemCalls;
 import java.io.IOException;
 import java.lang.foreign.Arena;

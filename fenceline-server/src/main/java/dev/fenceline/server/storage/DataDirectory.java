@@ -9,6 +9,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.channels.FileChannel;

@@ -2,6 +2,7 @@ package dev.fenceline.server.storage;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

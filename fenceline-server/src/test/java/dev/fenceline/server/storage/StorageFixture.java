@@ -8,6 +8,7 @@ import dev.fenceline.consensus.ConsensusEncoding;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockData;
 import dev.fenceline.protocol.wire.LogRecord;

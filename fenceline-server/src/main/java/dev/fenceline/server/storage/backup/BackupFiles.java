@@ -1,8 +1,8 @@
 package dev.fenceline.server.storage.backup;
 
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.DataDirectory;
-import dev.fenceline.server.storage.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.WriteAheadLog;
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

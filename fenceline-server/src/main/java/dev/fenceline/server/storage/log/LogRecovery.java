@@ -1,6 +1,6 @@
 package dev.fenceline.server.storage.log;
 
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -71,7 +71,8 @@ final class LogRecovery {
     }
     if (!laterHeaders.isEmpty()) {
       LOGGER.warn(
-          "the log ends with an incomplete write at position={}; dropping {} records that are not known as synced",
+          "the log ends with an incomplete write at position={}; dropping {} records that are not"
+              + " known as synced",
           endPosition,
           laterHeaders.size());
     }

@@ -3,7 +3,7 @@ package dev.fenceline.server.storage.log;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,7 @@
 package dev.fenceline.server.storage.rocks;
 
 import dev.fenceline.engine.state.StateReader;
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -2,7 +2,7 @@ package dev.fenceline.server.storage.rocks;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
-import dev.fenceline.server.storage.DurableFiles;
+import dev.fenceline.protocol.file.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

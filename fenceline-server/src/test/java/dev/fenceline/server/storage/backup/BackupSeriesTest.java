@@ -9,12 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.DataDirectory;
-import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageFixture;
 import dev.fenceline.server.storage.log.FileLog;

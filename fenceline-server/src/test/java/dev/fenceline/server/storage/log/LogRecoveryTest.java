@@ -12,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.DataDirectory;
-import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.StorageFixture;
 import java.io.IOException;
 import java.nio.ByteBuffer;

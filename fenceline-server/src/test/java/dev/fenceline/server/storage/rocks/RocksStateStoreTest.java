@@ -10,8 +10,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.DataDirectory;
-import dev.fenceline.server.storage.DurableFiles;
 import dev.fenceline.server.storage.StateStore;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.server.storage.StorageFixture;

@@ -1,4 +1,4 @@
-package dev.fenceline.server.storage;
+package dev.fenceline.protocol.file;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** File operations whose result survives a power loss. */
 public final class DurableFiles {
-  static final String TEMPORARY_SUFFIX = ".tmp";
+  public static final String TEMPORARY_SUFFIX = ".tmp";
 
   private DurableFiles() {}
 
@@ -61,7 +61,7 @@ public final class DurableFiles {
     try {
       Files.readAttributes(path, BasicFileAttributes.class);
       return true;
-    } catch (NoSuchFileException _) {
+    } catch (NoSuchFileException exception) {
       return false;
     }
   }
