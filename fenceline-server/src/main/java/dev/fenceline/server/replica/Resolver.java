@@ -139,6 +139,7 @@ final class Resolver {
     }
     lastRoundNanos = nowNanos;
     round++;
+    windowsByGroup.values().forEach(window -> window.startRound(round));
     timeReporter.reportTimeIfDue(
         chain.getEngine(), nowNanos, environment.scheduler().getWallClockMillis());
     if (pruningTrigger.pollBlockRequest(chain.getEngine(), nowNanos)) {
@@ -166,7 +167,19 @@ final class Resolver {
     }
     // The minimum age of the first honest follower bounds how long a leader can ignore a verdict.
     long minimumAgeMs = LEADER_AGE_MS + FOLLOWER_DELAY_MS * getLeaderDistance();
-    collectRequests(minimumAgeMs).forEach((group, requests) -> sendRequests(group, requests, 0));
+    // While this group has not ordered an answer, more answers would only lengthen its queue.
+    boolean hasPendingAnswer =
+        windowsByGroup.values().stream().anyMatch(ResolveWindow::hasPendingAnswer);
+    collectRequests(minimumAgeMs)
+        .forEach(
+            (group, requests) -> {
+              if (hasPendingAnswer || !getWindow(group).isBatchDue(round, getLeaderDistance())) {
+                requests.removeIf(Request::hasResolve);
+              }
+              if (!requests.isEmpty()) {
+                sendRequests(group, requests, 0);
+              }
+            });
   }
 
   /**
@@ -303,7 +316,7 @@ final class Resolver {
           subscriptionMs != 0
               ? Integer.MAX_VALUE
               : window.takeRequestLimit(round, getLeaderDistance());
-      window.recordBatch(sendBatch(connection, sampleBatch(resolves, maxCount), subscriptionMs));
+      window.recordBatch(sendBatch(connection, sampleBatch(resolves, maxCount), subscriptionMs), round);
     }
   }
 
@@ -378,8 +391,10 @@ final class Resolver {
                 .build());
       }
     }
-    // Unlike an expiry, an outcome or a vote should have arrived unasked.
+    // Unlike an expiry, an outcome or a vote should have arrived unasked. In a slow group it
+    // probably has, and a subscription would multiply the proofs that are queued.
     if (isResultWithheld
+        && getWindow(connection.getPeer().group()).wasPrompt()
         && !remote.isAfterLeaderChange
         && getLeaderDistance() <= Quorums.MAX_FAULTY) {
       connection.send(

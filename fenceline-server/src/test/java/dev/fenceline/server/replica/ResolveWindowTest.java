@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,10 +63,37 @@ final class ResolveWindowTest {
     assertThat(sendBatch(leaderDistance)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1 2 3 4 5 6 7 8 9 11 15 23 32", "1, 1 3 7 15 31"})
+  void doublesTheIntervalWhileBatchesAreRefused(int leaderDistance, String expectedRounds) {
+    StringJoiner sentRounds = new StringJoiner(" ");
+    for (round = 1; round <= 40; round++) {
+      window.startRound(round);
+      if (window.isBatchDue(round, leaderDistance)) {
+        window.recordBatch(getDigest(round), round);
+        window.recordRefusal(getDigest(round));
+        sentRounds.add(Long.toString(round));
+      }
+    }
+    assertThat(sentRounds).hasToString(expectedRounds);
+  }
+
+  @Test
+  void endsTheBackoffAfterAPromptReply() {
+    for (int count = 0; count < 5; count++) {
+      sendBatch(1);
+    }
+    assertThat(window.isBatchDue(round + 1, 1)).isFalse();
+    window.recordReply(getDigest(round), null);
+    window.startRound(++round);
+    assertThat(window.isBatchDue(round, 1)).isTrue();
+  }
+
   /** Starts the next round, and returns whether its batch may be full. */
   private boolean sendBatch(int leaderDistance) {
-    int limit = window.takeRequestLimit(++round, leaderDistance);
-    window.recordBatch(getDigest(round));
+    window.startRound(++round);
+    int limit = window.takeRequestLimit(round, leaderDistance);
+    window.recordBatch(getDigest(round), round);
     return limit > ResolveWindow.SAMPLE_REQUEST_COUNT;
   }
 
