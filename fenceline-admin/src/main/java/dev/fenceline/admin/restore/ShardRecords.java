@@ -41,11 +41,11 @@ final class ShardRecords {
       if (status.getRecoveriesCount() > 0 && mayLackBlocks(status, head)) {
         throw new IOException(
             ("its recovery is unfinished, so it may have delivered blocks after sequence=%d. Start"
-                 + " the shard on the data on which it last ran, if that survives. If it has that"
-                 + " data, stop it, run `fenceline external recover --directory D --index I --group"
-                 + " %d --commands execute`, and start it. If that data is lost or damaged, or the"
-                 + " unfinished recovery skips commands or has lost entries, only"
-                 + " --ignore-unreachable resumes the group")
+                    + " the shard on the data on which it last ran, if that survives. If it has that"
+                    + " data, stop it, run `fenceline external recover --directory D --index I --group"
+                    + " %d --commands execute`, and start it. If that data is lost or damaged, or the"
+                    + " unfinished recovery skips commands or has lost entries, only"
+                    + " --ignore-unreachable resumes the group")
                 .formatted(status.getSequence(), head.getGroup()));
       }
       String streamError = status.getStreamError();
@@ -57,9 +57,9 @@ final class ShardRecords {
       if (status.getIsPositionUnverified() && !isDeclaredCurrent(status, head)) {
         throw new IOException(
             ("group=%d has not confirmed the shard's position since the shard started, so its data"
-                 + " may be an old copy that lacks delivered blocks after sequence=%d. If the shard"
-                 + " has the data on which it last ran, stop it, run `fenceline external recover"
-                 + " --directory D --index I --group %1$d --commands execute`, and start it")
+                    + " may be an old copy that lacks delivered blocks after sequence=%d. If the shard"
+                    + " has the data on which it last ran, stop it, run `fenceline external recover"
+                    + " --directory D --index I --group %1$d --commands execute`, and start it")
                 .formatted(head.getGroup(), status.getSequence()));
       }
     }

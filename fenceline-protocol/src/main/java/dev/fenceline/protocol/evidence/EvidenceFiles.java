@@ -70,8 +70,8 @@ public final class EvidenceFiles {
     } catch (InvalidCertificateException exception) {
       throw new IOException(
           ("the saved evidence %s does not verify: %s. Replace a damaged file by another member's"
-               + " copy, or an outdated cluster.json by the current one; remove evidence of another"
-               + " cluster")
+                  + " copy, or an outdated cluster.json by the current one; remove evidence of another"
+                  + " cluster")
               .formatted(file, exception.getMessage()),
           exception);
     }

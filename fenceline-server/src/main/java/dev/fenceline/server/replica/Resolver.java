@@ -316,7 +316,8 @@ final class Resolver {
           subscriptionMs != 0
               ? Integer.MAX_VALUE
               : window.takeRequestLimit(round, getLeaderDistance());
-      window.recordBatch(sendBatch(connection, sampleBatch(resolves, maxCount), subscriptionMs), round);
+      window.recordBatch(
+          sendBatch(connection, sampleBatch(resolves, maxCount), subscriptionMs), round);
     }
   }
 
