@@ -153,6 +153,9 @@ class RunRecord:
             return
         for branch in call.get("branches") or call.get("ranking", []):
             branch_ids = self.zone_moves.list_branch_ids(decision, branch["effects"])
+            if decision.get("is_compensation") and decision["name"] in self.loss.missing_keys:
+                # It may have an `expect_version` that no response lists, so its id is unknown.
+                branch_ids.append(call["response"].get("branch_id") or branch_ids[0])
             self.branches |= dict.fromkeys(branch_ids, branch["effects"])
             branch_id = next(filter(self.winning_ids.__contains__, branch_ids), branch_ids[0])
             call["ranked_ids"].append(branch_id)

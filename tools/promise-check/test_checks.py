@@ -314,6 +314,14 @@ class CheckTests(unittest.TestCase):
             ]
             self.assertEqual(len(run.find_violations("P5 compensation_statuses")), expected_count)
 
+    def test_only_the_compensation_of_lost_effects_may_have_an_unlisted_effect(self) -> None:
+        for name, expected_count in [("fee", 0), ("debit", 1)]:
+            run, decision = RestoredRun(), build_decision(name)
+            outcome = {"outcome": "COMMITTED", "branch_id": "unlisted"}
+            response = {"status": "REVERSED", "reversing_effects": [], "compensation": outcome}
+            run.calls.append(build_call("compensate", 400, response, decision=decision))
+            self.assertEqual(len(run.find_violations("P1 choice")), expected_count)
+
     def test_every_check_has_an_alteration(self) -> None:
         alterations = [
             *ALTERATIONS,
