@@ -107,6 +107,11 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
     awaitResult(ledger.synchronizeOutages(move));
   }
 
+  @Override
+  public void removeStaleOutages(int group) throws IOException {
+    awaitResult(ledger.removeStaleOutages(group, getConfig()));
+  }
+
   private static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
     try {
       return future.join();

@@ -30,6 +30,9 @@ public interface ZoneMoveAccess {
   /** Gives the target's ledger shard the zone's outages, if the groups have shards. */
   void synchronizeOutages(ZoneMove move) throws IOException;
 
+  /** Removes from the ledger shard of {@code group} the outages of zones that other groups hold. */
+  void removeStaleOutages(int group) throws IOException;
+
   /** Appends {@code change} to the membership log, unless {@code isDue} rejects the latest log. */
   void publishChange(MembershipChange.Builder change, Predicate<MembershipLog> isDue)
       throws IOException;

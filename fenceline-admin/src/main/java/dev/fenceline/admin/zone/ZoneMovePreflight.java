@@ -45,6 +45,11 @@ public final class ZoneMovePreflight {
       throw new ConfigException(ProtocolVersion.V4.describeRequirement("a zone move"));
     }
     Names.checkZone(selector);
+    if (selector.contains("*") && !selector.endsWith("/*")) {
+      throw new IllegalArgumentException(
+          "ZONE=%s; expected one zone's name, or %s/* for all zones, since no other pattern is supported"
+              .formatted(Names.quote(selector), Names.getTerminal(selector)));
+    }
     if (target < 0 || target >= config.getActiveGroupCount() || config.log().isExcluded(target)) {
       throw new IllegalArgumentException(
           "--to=%d; expected a group from 0 to %d that is not excluded"

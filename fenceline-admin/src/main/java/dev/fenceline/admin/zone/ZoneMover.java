@@ -125,6 +125,19 @@ public final class ZoneMover {
     while (!transfer.clearNextRows(group).getIsCleared()) {
       access.sleep(Duration.ofSeconds(CLEARED_BYTES_PER_STEP).dividedBy(options.bytesPerSecond()));
     }
+    removeStaleOutages(move);
+  }
+
+  private void removeStaleOutages(ZoneMove move) throws IOException {
+    int group = getCopyGroup(move);
+    try {
+      access.removeStaleOutages(group);
+    } catch (IOException exception) {
+      throw new IOException(
+          "move %d is %s, but the shard of group=%d may still list outages of %s: %s. They have no effect, and `fenceline zone purge` removes them"
+              .formatted(move.id(), move.state(), group, move.selector(), exception.getMessage()),
+          exception);
+    }
   }
 
   private Report endMove(
@@ -145,6 +158,8 @@ public final class ZoneMover {
             .orElseThrow();
     if (ended.state() == ZoneMove.State.CANCELLED) {
       purgeCopy(ended, List.of());
+    } else {
+      removeStaleOutages(ended);
     }
     return new Report(ended, source.getByteCount(), pause);
   }

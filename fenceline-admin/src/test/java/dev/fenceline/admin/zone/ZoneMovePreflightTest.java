@@ -53,6 +53,14 @@ class ZoneMovePreflightTest {
   }
 
   @Test
+  void refusesWildcardThatIsPartOfAZoneName() {
+    for (String selector : List.of("T01/quay-*", "T01/*-1", "T01/**")) {
+      assertThatThrownBy(() -> ZoneMovePreflight.createStart(createConfig(), selector, null, 2))
+          .hasMessageContaining("or T01/* for all zones");
+    }
+  }
+
+  @Test
   void refusesTargetWithoutShardOrApplicationConsumer() {
     addMember(Principal.ofConsumer(0), 7000, Set.of(), List.of(0, 1));
     assertThatThrownBy(() -> ZoneMovePreflight.checkConsumers(createConfig(), START))

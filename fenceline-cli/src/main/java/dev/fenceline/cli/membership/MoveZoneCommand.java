@@ -92,6 +92,18 @@ final class MoveZoneCommand extends ZoneTransferCommand {
           "the move was cancelled, and %s stays in group=%d; run this command again for a new move"
               .formatted(selector, move.source()));
     }
+    printReport(report);
+  }
+
+  private void printReport(ZoneMover.Report report) {
+    ZoneMove move = report.move();
+    if (report.byteCount() == 0) {
+      printLine(
+          "%s had no data in group %d, so nothing was copied. Group %d gets its future data."
+              .formatted(selector, move.source(), move.target()));
+      printNote("If the name is wrong, `fenceline zone list` shows the zones that are in use.");
+      return;
+    }
     printLine(
         "Moved %s from group %d to group %d: %s%s."
             .formatted(

@@ -28,6 +28,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,7 @@ class ZoneMoveIT {
   private static final String ZONE = "T01/quay-1";
   private static final String ACCOUNT = ZONE + "/test-account";
   private static final String CRANE = ZONE + "/test-crane";
+  private static final String OTHER_CRANE = "T01/test-bank/crane";
   private static final String OTHER_ACCOUNT = "T01/test-bank/account";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -75,6 +77,9 @@ class ZoneMoveIT {
         runCommand("group add").getOutput();
         runCommand("cluster start").getOutput();
         moveUnderLoad();
+        assertThat(runCommand("zone move T01/unused --to 1").getOutput())
+            .contains("T01/unused had no data in group 0")
+            .doesNotContain("Moved");
       } finally {
         runCommand("cluster stop").getOutput();
       }
@@ -85,6 +90,7 @@ class ZoneMoveIT {
     Outcome.Committed early = commitBranch("early");
     Outcome.Committed reversed = commitBranch("reversed");
     ledger.setOutage(CRANE, true, "broken").join();
+    ledger.setOutage(OTHER_CRANE, true, "broken").join();
     Decision launched =
         client.launch(client.createDecisionId(ZONE, "launched"), List.of(createBranch("launched")));
     launched.awaitSpeculations().join();
@@ -117,6 +123,8 @@ class ZoneMoveIT {
       ObjectNode launchedCommit = launchOverHttp();
       moveZoneWithDelayedEnd();
 
+      assertThat(listOutages(0)).containsExactly(OTHER_CRANE);
+      assertThat(listOutages(1)).containsExactly(CRANE);
       checkRetryWithLaunchedIds(launchedCommit);
       checkFirstOutcome(early);
       Outcome.Committed late = (Outcome.Committed) launched.commit(launched.getBranchIds()).join();
@@ -207,7 +215,13 @@ class ZoneMoveIT {
   }
 
   private void moveZone(int target) {
-    runCommand("zone move " + ZONE + " --to " + target).getOutput();
+    assertThat(runCommand("zone move " + ZONE + " --to " + target).getOutput()).contains("Moved");
+  }
+
+  private List<String> listOutages(int group) {
+    return ledger.readStatus(group).join().getOutagesList().stream()
+        .map(Outage::getResource)
+        .toList();
   }
 
   /** The branch has one part in group 0, and two while the zone is in group 1. */

@@ -114,7 +114,7 @@ public final class LedgerClient implements AutoCloseable {
     channel = node.start(LedgerChannel::new);
   }
 
-  private ClusterConfig getConfig() {
+  ClusterConfig getConfig() {
     return node.getEnvironment().config();
   }
 
@@ -398,6 +398,16 @@ public final class LedgerClient implements AutoCloseable {
                 known.moves().stream().filter(other -> other.id() < move.id()), Stream.of(move))
             .toList();
     return new OutageTransfer(this, new ShardMap(known.terminals(), moves), move).copyOutages();
+  }
+
+  /**
+   * As the operator, removes from a group's shard the outages of the zones that the group neither
+   * holds nor is receiving. {@code known} may be newer than this client's configuration.
+   */
+  public CompletableFuture<Void> removeStaleOutages(int group, ClusterConfig known) {
+    return isConsumed(group)
+        ? OutageTransfer.removeStaleOutages(this, group, known)
+        : CompletableFuture.allOf();
   }
 
   CompletableFuture<LedgerStatus> setOutage(int group, Outage outage) {

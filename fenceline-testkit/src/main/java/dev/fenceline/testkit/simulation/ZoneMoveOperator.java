@@ -262,6 +262,11 @@ final class ZoneMoveOperator {
     }
 
     @Override
+    public void removeStaleOutages(int group) {
+      // The simulated external service has none.
+    }
+
+    @Override
     public long getNanos() {
       return cluster.getQueue().getNowNanos();
     }
