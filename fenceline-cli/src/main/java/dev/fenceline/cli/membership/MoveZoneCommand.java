@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "move",
     description =
-        "Move a zone to another group while the cluster runs. Run it again to continue an interrupted move.")
+        "Move a zone to another group while the cluster runs. Run it again to continue an"
+            + " interrupted move.")
 final class MoveZoneCommand extends ZoneTransferCommand {
   private static final int MIN_FREEZE_TIMEOUT_MS = 50;
 

@@ -11,7 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Gives the shard of a move's target the source's outages in the moving zones, and removes the copies that an ended move has left behind. */
+/**
+ * Gives the shard of a move's target the source's outages in the moving zones, and removes the
+ * copies that an ended move has left behind.
+ */
 final class OutageTransfer {
   private final LedgerClient ledger;
   private final ShardMap shardMap;

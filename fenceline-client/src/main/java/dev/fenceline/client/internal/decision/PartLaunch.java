@@ -39,7 +39,10 @@ final class PartLaunch {
   private static final class Answers {
     final long[] epochs = new long[Quorums.GROUP_SIZE];
     final @Nullable LaunchAnswer[] hints = new LaunchAnswer[Quorums.GROUP_SIZE];
+
+    /** Excludes refusals, since a replica that refuses is not at the read barrier. */
     int answeredMask;
+
     int acknowledgedMask;
     int hintedMask;
     int exhaustedDiskMask;
@@ -228,10 +231,10 @@ final class PartLaunch {
       holderMask |= replyEpoch == epoch && !answer.hasRefusal() ? bit : 0;
       return false;
     }
-    run.answeredMask |= bit;
     if (answer.hasRefusal()) {
       return addRefusal(run, replicaIndex, answer.getRefusal());
     }
+    run.answeredMask |= bit;
     if (answer.getHintsCount() == sentParts.size()) {
       run.hints[replicaIndex] = answer;
       run.hintedMask |= bit;

@@ -180,7 +180,10 @@ public final class RequestTable {
       if (request.route == Route.RELAY && count > 0) {
         retransmitRequest(request, nowNanos);
         suspendRelay();
-      } else if (request.route != Route.RELAY || router.tryBypassRelay(1)) {
+      } else if (request.route != Route.RELAY
+          // Liars can make a lost request seem answered, so the budget may only delay its copy.
+          || ageNanos >= Timing.MAX_TIMEOUT_NANOS
+          || router.tryBypassRelay(1)) {
         retransmitRequest(request, nowNanos);
       }
     }
