@@ -1,32 +1,23 @@
 # Overload collapses once commits take over a second
 
-**Partly fixed.** One cause is removed. Goodput still falls far below the peak if a group holds too many commits.
-
-## Method
-
-4 groups and 3 coordinators, with the 28 warm replicas pinned to 4 cores of a machine whose load average was 60 to 115, and without `check`:
-
-```sh
-fenceline bench --directory D --no-reference --profile port --rate 800 --burst 4:20:5 --seconds 24 --think-ms 500:1500
-```
-
-A temporary patch counted the client's frames. The best seconds of a run varied from 1,500 to 2,900 commits with the machine's load, so trust only the counts and the large differences.
+**Partly fixed.** The client no longer multiplies the load of a slow group. Admission still starts too late with dozens of coordinators, so their commits time out.
 
 ## How it showed
 
-With default settings there was no collapse, and no leader changed in a warm cluster. At 4,000/s offered, goodput was 1,340 to 1,460/s, and a commit still took 18 to 20 copies of launches, as below the capacity.
+With 12 coordinators offering 4,000 decisions/s to 4 groups on 4 cores, goodput fell to 71/s, with 182 to 405 copies of launches for each commit against 20 below the capacity.
+With 3 coordinators it stayed at 1,340 to 1,460/s, unless the least commit window was raised to 256 or the replicas were cold.
 
-The commit window admits at least 64 requests **for each coordinator**. Raising that to 256, to imitate 12 coordinators, made a batch take 1.5 to 3 s, and goodput fell to 45 to 134/s.
-Cold replicas did the same with default settings: about 100/s for a minute, with 4 leader changes.
+## Method
 
-| for each commit | below the capacity | collapsed |
-| --- | --- | --- |
-| replicas' CPU time, ms | 3 to 8 | 28 to 87 |
-| copies of launches | 20 | 74 to 218 |
-| kB of batches to followers | 0.3 to 0.7 | 27 to 56 |
-| the client's `Resolve` requests | 0.01 | 1.8 to 2.7 |
+- **Processes.** 2 warm groups on 3 cores and 12 coordinators on 4 others, without `check`, on a machine whose load average was 90 to 170. A temporary patch counted the client's frames by the rule that sent them.
 
-## One cause: the replicas' Resolve requests
+  ```sh
+  fenceline bench --directory D --no-reference --profile port --rate 400 --burst 4:20:9 --seconds 24 --think-ms 500:1500
+  ```
+
+- **Simulator.** `CpuModel` gives each replica of 2 groups a fixed share of a core. Its costs are rough: the first version charged for bytes, until a profile showed that packets cost more.
+
+## The first cause: the replicas' Resolve requests
 
 Every 250 ms, each of 7 replicas asked for every reservation older than 0.5 to 3.5 s, whether or not its last batch had been answered. The other group ordered each request, and this one each answer.
 In a collapsed profile, `resolveAttempt` took 4.8% of the CPU time against 1.9% for `commitAttempt`, and parsing batches 8.3% against 3.4% without the collapse.
@@ -36,30 +27,62 @@ In a group that is always slower than 250 ms, a backlog now takes a full batch e
 
 **Test.** `ResolverScenarioTest.sendsFewResolvesToAGroupThatDoesNotAnswer` counts 151 requests a second for 360 attempts, and 1,651 without the samples. `ResolveWindowTest` has the rule.
 
+
+## The other causes: timeouts that ignored the group's latency
+
+A run of 20 s with the old rules sent 53,000 launches. Their first direct copies were 166,000, and timeouts added 220,000 more.
+
+| cause | fix |
+| --- | --- |
+| A relayed launch's timeout was fixed when it was sent, from the latency before the burst. Its expiry suspended the relay and sent every pending launch to 7 replicas (91,000 copies). A direct launch's timeout was 300 ms whatever the latency, and each copy waited at the read barrier again (129,000). | A launch is not overdue before 300 ms plus four current latencies. Copies after timeouts fell to between 500 and 9,000. |
+| Every overdue frame of launches was repeated to a replica that had been silent for 300 ms. | Only the latest is. Its answer shows which others are lost. |
+| A group that answered one client nothing for 150 ms seemed to have no quorum, so commits in several groups launched again: 2,384 and 5,176 times in two runs. | The limit is two latencies if that is longer: 0 to 228 times. |
+| Batches behind an unanswered one were spared only above 128 requests in flight, which a small client never has. | They are spared at any load, still for half of `attempt_lifetime_ms` at most. |
+| The admission window saw the longer of a commit's wait in the client and a request's age. Without the copies, the replicas refused launches later, and up to 7,212 commits timed out. | The limit of 1.5 s applies to the wait plus one round. |
+
+**Tests.** `RetransmissionTest` has each rule. `OverloadScenarioTest` runs 48 coordinators on `CpuModel`.
+
 ## Results
 
-Commits a second in the last 6 to 15 s of the burst, with the window of 256. Each cell lists its runs. The two rows are different clusters, 20 minutes apart, so they did not alternate.
+The processes, in three alternating pairs, during the last 19 s of the burst. The machine's noise is as large as the gain in the mean, and a ramp with the old client peaked at about 1,000/s.
 
-| replicas | today's client | with retransmission probes |
+| client | commits/s | worst second | unknown outcomes |
+| --- | --- | --- | --- |
+| before | 1,038; 1,073; 1,444 | 256; 340; 828 | 1,258; 0; 2 |
+| after | 1,197; 1,701; 1,506 | 739; 818; 1,022 | 3; 0; 0 |
+
+Three earlier pairs, whose new client spared batches for 2 s, gave 1,381, 997 and 1,153/s before, and 1,375, 1,673 and 1,153/s after.
+
+The simulator, with one value for each seed:
+
+| case | before | after |
 | --- | --- | --- |
-| before | 45\*; 131 | 104; 134 |
-| with `ResolveWindow` | 69; 1,013; 946 | 542; 339; 349 |
-| the same, with the default window | 1,521; 1,551 | 1,624; 1,768 |
+| 48 coordinators, 600/s, 14 replicas a core: commits/s | 27; 22 | 114; 127; 120; 122 |
+| 12 coordinators, 1,200/s, 10 replicas a core: commits/s | 348; 331; 264 | 313; 309; 365 |
+| a threefold burst of 3 s, 7 replicas a core: p50 and p99, ms | 106, 302 | 122, 309 |
+| a leader killed at 450/s, about 80% of the capacity | 98, 523 | 110, 546 |
+| a leader paused at that rate | 104, 611 | 158, 670 |
+| a leader paused at 600/s from 3 coordinators | 205, 1,165 | 298, 1,314 |
+| a threefold burst with syncs of 100 ms | 379, 1,021 | 377, 824 |
+| a threefold burst across sites 60 ms apart | 189, 385 | 189, 385 |
+| a leader that orders only forwarded batches | 8, 165 | 7, 167 |
 
-\* With the longer delay target below.
+The last seven rows refused nothing. The four with CPU costs are slower after the change in that seed. In seven more pairs of the first three, p99 was lower in four, equal in two and 1% higher in one. With syncs of 400 ms, a burst had 62 refusals and 10 timeouts before, and 66 and none after.
 
 ## What failed
 
-- **Retransmission probes** (`d631bf61`). The client repeated an overdue batch or launch only once a later one had been answered, and otherwise 32 requests a second. I had taken the client's copies for the main cause,
-  since they were what I counted. The rule did nothing against the old replicas, and won one pair and lost one against the new. It is removed.
-- **Adding the mean batch latency above 80 ms to the admission window's delay target**: 1,120/s against 1,456 and 1,336, in one run, with longer queues in the client.
-- **A larger commit window**, to make larger blocks, is what caused the collapse.
+Most of these are single runs.
+
+- **A budget of 32 retransmissions a second** (`d631bf61`) won one pair and lost one.
+- **Adding the mean batch latency to the admission window's delay target:** 1,120/s against 1,456 and 1,336.
+- **Scaling both windows by the client's share of each block's results** ended the timeouts in the simulator, but real replicas on 2 cores committed only about 170/s: small windows make small blocks. A flooding neighbour would also shrink the others' windows.
+- **Starting and shrinking the admission window by the age of launches**, which disks do not affect: with 48 coordinators, a third of the timeouts and no more goodput.
+- **One leader probe at a time, a longer second timeout for batches, and sparing batches for 2 s between commits** gained nothing.
+- **Ignoring the reported round trip** gained nothing either, although it includes queueing and so widens both windows by up to 420 ms in overload.
 
 ## What remains
 
-- **12 real coordinators still collapse with the fix and default settings:** 482/s and then 71/s of 4,000 offered, with one leader change and 182 to 405 copies of launches for each commit.
-  That is one run, after a warm-up that did not finish, and the coordinators were short of CPU time too. Each may queue 1,024 requests in a group before its window starts, so 17% had one in seconds 7 to 15.
-- The least commit window does not shrink with the number of coordinators. Shrinking it while batches are slow is untried: it would also limit a client whose group is slow only for its disks.
-- A sudden overload starts the admission window after 2 to 4 s, and the commits admitted until then wait for up to 10 s. Goodput dips by a third as that queue ends.
-- A window renews itself while any request is over 107 ms old. On saturated cores that is always so: after a leader's kill at 1,300/s, 2,898 decisions were refused from 5 s later on.
-- A leader's pause at 1,500/s on 6 cores refused nothing. It stalled the group for 377 ms, and p99 was 623, 754, 508 and 328 ms in successive seconds, against 86 to 229 before. Both faults are one run each, before the fix.
+- **Admission starts late with many coordinators,** since each may queue 64 requests in a group. With 48, the median commit takes 10 s, and about half of the admitted ones time out. A lower limit would refuse small planners during an outage.
+- **Overload deposes leaders in the simulator,** for a forwarded batch that is not committed. With 12 coordinators that happens in both groups, and hides any gain. The real runs had no leader change.
+- A leader that relays over 10 MiB/s refuses, and each refused client sends all its pending launches directly: 18,000 to 84,000 copies in a run.
+- A window renews itself while any request is over 107 ms old. After a leader's kill at 1,300/s on saturated cores, 2,898 decisions were refused from 5 s later on. The simulator does not reproduce that, and it was not measured again.

@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.Frame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one group's launches and withdrawals, and chooses their route and who computes hints. */
 final class LaunchSender {
@@ -43,6 +44,8 @@ final class LaunchSender {
    */
   private final long assignedHintLaunchCount;
 
+  private @Nullable SentLaunches latestRequest;
+
   LaunchSender(Scheduler clock, Ticker ticker, GroupSession session, long assignedHintLaunchCount) {
     this.relayBytes = new TokenBucket(clock, RELAYED_BYTES_PER_SECOND, RELAYED_BURST_BYTES);
     this.ticker = ticker;
@@ -52,6 +55,12 @@ final class LaunchSender {
 
   boolean canRelay() {
     return relayBytes.hasTokens(0) && session.router.isRelayAvailable();
+  }
+
+  boolean hasLaterUnansweredFrame(SentLaunches request) {
+    return latestRequest != null
+        && !latestRequest.equals(request)
+        && latestRequest.countUnanswered() > 0;
   }
 
   void addWithdrawal(ByteString branchId) {
@@ -97,7 +106,8 @@ final class LaunchSender {
       }
     }
     if (!launches.isEmpty()) {
-      var request = new SentLaunches(session, launches);
+      var request = new SentLaunches(session, this, launches);
+      latestRequest = request;
       launches.forEach(launch -> launch.request = request);
       session.requests.addRequest(
           /* id= */ request, request, isRelayed ? Route.RELAY : Route.DIRECT);

@@ -16,9 +16,11 @@ final class SentLaunches extends PendingRequest {
   private static final int MAX_HEDGED_LAUNCHES = 4;
 
   private final GroupSession session;
+  private final LaunchSender sender;
   private final List<PartLaunch> launches;
 
-  SentLaunches(GroupSession session, List<PartLaunch> launches) {
+  SentLaunches(GroupSession session, LaunchSender sender, List<PartLaunch> launches) {
+    this.sender = sender;
     this.session = session;
     this.launches = launches;
   }
@@ -47,6 +49,12 @@ final class SentLaunches extends PendingRequest {
     return !getRunningLaunches().isEmpty();
   }
 
+  /** On either route, a launch waits at the read barrier. */
+  @Override
+  protected boolean isPacedByCommits() {
+    return true;
+  }
+
   /** A launch that waits only at the read barrier is no sign of this group's load. */
   @Override
   protected int countUnanswered() {
@@ -57,11 +65,16 @@ final class SentLaunches extends PendingRequest {
     return count;
   }
 
-  /** Launches at the read barrier have arrived, so only a lost reply is left to repair. */
+  /**
+   * Launches at the read barrier have arrived, so only a lost reply is left to repair. A replica
+   * answers launches in order, so its answer to the latest frame shows which earlier ones are lost.
+   */
   @Override
   protected boolean mayBeLost(int replicaIndex) {
     return isPending()
         && (countUnanswered() > 0 || hasMaxTimeout())
+        && (!sender.hasLaterUnansweredFrame(this)
+            || session.health.hasReachedLaunch(replicaIndex, launches.get(0).id))
         && !session.health.isBacklogged(replicaIndex, launches.get(0).id);
   }
 

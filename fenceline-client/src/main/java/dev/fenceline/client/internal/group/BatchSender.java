@@ -82,7 +82,8 @@ final class BatchSender {
   /** {@code pacing} holds the fields that tell the leader when to start a block. */
   SentBatch sendBatch(Batches.Signed signed, List<Submission> submissions, Submit pacing) {
     var batch =
-        new SentBatch(router, router.authenticateBatch(self, group, signed), submissions, pacing);
+        new SentBatch(
+            router, health, router.authenticateBatch(self, group, signed), submissions, pacing);
     FencelineException distrust = health.findDistrust();
     if (distrust != null) {
       batch.failSubmissions(distrust);
@@ -94,8 +95,8 @@ final class BatchSender {
         signed.digest(), batch, Route.LEADER, Math.min(timeoutNanos, maxFirstTimeoutNanos));
     batch.latencyStartNanos = batch.sentAtNanos;
     int sentRequestCount = countSentRequests();
-    batch.maxQueueingNanos =
-        sentRequestCount > LeaderProbe.MAX_REQUEST_COUNT ? 2 * maxFirstTimeoutNanos : 0;
+    batch.maxQueueingNanos = 2 * maxFirstTimeoutNanos;
+    batch.isSentUnderLoad = sentRequestCount > LeaderProbe.MAX_REQUEST_COUNT;
     LeaderProbe.Mode mode =
         probe.selectMode(sentRequestCount, health.getLatencyNanos(), batch.sentAtNanos);
     batch.isProbe = mode == LeaderProbe.Mode.PROBE;

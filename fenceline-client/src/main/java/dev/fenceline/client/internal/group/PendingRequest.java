@@ -17,9 +17,6 @@ public abstract class PendingRequest {
 
   boolean hasTimedOut;
 
-  /** Up to this age, a batch does not time out behind earlier ones that are being committed. */
-  long maxQueueingNanos;
-
   public final Route getRoute() {
     return route;
   }
@@ -57,6 +54,11 @@ public abstract class PendingRequest {
   /** Returns the request's share of the admission window. */
   protected int countUnanswered() {
     return 0;
+  }
+
+  /** Returns whether the request takes longer while the group's commits do. */
+  protected boolean isPacedByCommits() {
+    return route == Route.RELAY;
   }
 
   /** Returns false if a retransmission would only lengthen the replica's queue. */

@@ -129,6 +129,11 @@ public final class ReplicaHealth {
     }
   }
 
+  /** Returns whether a replica has answered the launch {@code launchId} or a later one. */
+  public boolean hasReachedLaunch(int replicaIndex, long launchId) {
+    return lastAnsweredIds[replicaIndex] >= launchId;
+  }
+
   /** Returns whether a replica is still working through the launches before {@code launchId}. */
   public boolean isBacklogged(int replicaIndex, long launchId) {
     return !connections.get(replicaIndex).isWritable()
@@ -194,10 +199,22 @@ public final class ReplicaHealth {
     lastCommittedSendNanos += Math.max(0, sentAtNanos - lastCommittedSendNanos);
   }
 
-  /** Returns whether the leader is still committing the batches from before {@code sentAtNanos}. */
-  boolean isLeaderBacklogged(long sentAtNanos, long nowNanos) {
-    return lastCommittedSendNanos - sentAtNanos <= 0
-        && nowNanos - lastCommitNanos < Timing.QUORUM_TIMEOUT_NANOS;
+  /** Returns whether a batch that was sent after {@code sentAtNanos} has been committed. */
+  boolean isOvertaken(long sentAtNanos) {
+    return lastCommittedSendNanos - sentAtNanos > 0;
+  }
+
+  boolean isCommitting(long nowNanos) {
+    return nowNanos - lastCommitNanos < Timing.QUORUM_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Returns whether the current latency explains the age of a launch or a relayed read. Without a
+   * recent commit that latency is stale.
+   */
+  boolean explainsAge(long ageNanos, long nowNanos) {
+    return nowNanos - lastCommitNanos < Timing.MAX_TIMEOUT_NANOS
+        && ageNanos < Timing.QUORUM_TIMEOUT_NANOS + getRelayLatencyNanos();
   }
 
   void recordProgress(long nowNanos) {
@@ -205,11 +222,16 @@ public final class ReplicaHealth {
     isStalled = false;
   }
 
-  /** A group is stalled if a request is late, and it has completed none in that time. */
+  /**
+   * A group is stalled if a request is late, and it has completed none in that time. The interval
+   * between a slow group's blocks is no stall.
+   */
   void checkProgress(long nowNanos, int newUnansweredCount, long oldestAgeNanos) {
     unansweredCount = newUnansweredCount;
     isStalled =
         Math.min(oldestAgeNanos, nowNanos - lastProgressNanos)
-            > Timing.MIN_TIMEOUT_NANOS + getDistanceNanos();
+            > Math.max(
+                Timing.MIN_TIMEOUT_NANOS + getDistanceNanos(),
+                Math.min(2 * latencyNanos, Timing.MAX_TIMEOUT_NANOS));
   }
 }

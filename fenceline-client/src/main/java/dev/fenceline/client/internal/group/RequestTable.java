@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One group's unanswered requests, and the one rule that repeats them: after a timeout a request
- * goes directly to all 7 replicas, and its timeout doubles.
+ * goes directly to all 7 replicas, and its timeout doubles. Of the requests that wait in one queue,
+ * only one is repeated, since copies of the others would slow an overloaded group further. See
+ * journal/bug-overload-collapse.md.
  */
 public final class RequestTable {
 
@@ -162,6 +164,7 @@ public final class RequestTable {
     int unansweredCount = countWaitingCommits();
     long oldestAgeNanos = 0;
     long responsiveNanos = ticker.getResponsiveNanos();
+    boolean hasEarlierBatch = false;
     for (PendingRequest request : listRequests()) {
       long ageNanos = responsiveNanos - request.addedAtNanos;
       request.onTick(ageNanos);
@@ -170,11 +173,14 @@ public final class RequestTable {
         unansweredCount += count;
         oldestAgeNanos = Math.max(oldestAgeNanos, ageNanos);
       }
-      if (ageNanos < request.maxQueueingNanos
-          && health.isLeaderBacklogged(request.sentAtNanos, nowNanos)) {
-        continue;
+      boolean isQueued;
+      if (request instanceof SentBatch batch) {
+        isQueued = batch.isQueued(hasEarlierBatch, ageNanos, nowNanos);
+        hasEarlierBatch = true;
+      } else {
+        isQueued = request.isPacedByCommits() && health.explainsAge(ageNanos, nowNanos);
       }
-      if (responsiveNanos - request.retryAtNanos < 0) {
+      if (isQueued || responsiveNanos - request.retryAtNanos < 0) {
         continue;
       }
       if (request.route == Route.RELAY && count > 0) {
@@ -192,10 +198,19 @@ public final class RequestTable {
         admission.updateWindow(
             nowNanos,
             unansweredCount,
-            Math.max(
-                oldestAgeNanos - health.getDistanceNanos(), commitWindow.getLongestWaitNanos()),
+            computeDelayNanos(oldestAgeNanos - health.getDistanceNanos()),
             health.getDistanceNanos());
     return hasWindow || leaderBypassNanos != null || !requestsById.isEmpty();
+  }
+
+  /**
+   * Returns the age that the admission window sees. A waiting commit still needs a round, and
+   * counts as stalled as soon as its wait and that round together exceed the limit.
+   */
+  private long computeDelayNanos(long oldestAgeNanos) {
+    long waitNanos = commitWindow.getLongestWaitNanos();
+    long totalNanos = waitNanos + Math.min(oldestAgeNanos, health.getLatencyNanos());
+    return Math.max(oldestAgeNanos, totalNanos > Timing.STALL_NANOS ? totalNanos : waitNanos);
   }
 
   private void retransmitRequest(PendingRequest request, long nowNanos) {

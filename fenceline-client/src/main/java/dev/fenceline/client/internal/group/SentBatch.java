@@ -27,11 +27,24 @@ final class SentBatch extends PendingRequest {
   boolean isRefused;
   boolean isProbe;
 
+  /** Up to this age, the batch does not time out behind earlier ones. */
+  long maxQueueingNanos;
+
+  /** Whether the client had so many requests in flight that they explain a delay. */
+  boolean isSentUnderLoad;
+
   private final Router router;
+  private final ReplicaHealth health;
   private final Submit pacing;
   private @Nullable Frame frameWithParts;
 
-  SentBatch(Router router, Batches.Signed signed, List<Submission> submissions, Submit pacing) {
+  SentBatch(
+      Router router,
+      ReplicaHealth health,
+      Batches.Signed signed,
+      List<Submission> submissions,
+      Submit pacing) {
+    this.health = health;
     this.router = router;
     this.signed = signed;
     this.submissions = submissions;
@@ -54,6 +67,16 @@ final class SentBatch extends PendingRequest {
       count += submission.isPending() ? 1 : 0;
     }
     return count;
+  }
+
+  /**
+   * Returns whether the batch's timeout is deferred. A leader orders a client's batches in turn, so
+   * a copy of the oldest one suffices for the followers to time it, unless a batch is overtaken.
+   */
+  boolean isQueued(boolean hasEarlierBatch, long ageNanos, long nowNanos) {
+    return ageNanos < maxQueueingNanos
+        && !health.isOvertaken(sentAtNanos)
+        && ((hasEarlierBatch && !isRefused) || (isSentUnderLoad && health.isCommitting(nowNanos)));
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.runtime.Network;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.SignedChange;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -45,6 +46,11 @@ public final class SimulatedProcess implements Scheduler, Network {
   private boolean isAlive = true;
   private boolean isOnEventLoop = true;
   private long wakeUpDelayNanos;
+
+  /** The events that wait for the CPU, which is in use until {@code busyEndNanos}. */
+  private final ArrayDeque<EventQueue.Event> runnableEvents = new ArrayDeque<>();
+
+  private long busyEndNanos;
 
   SimulatedProcess(SimulatedNetwork network, Host host, long monotonicOriginNanos) {
     this.network = network;
@@ -185,7 +191,32 @@ public final class SimulatedProcess implements Scheduler, Network {
     }
   }
 
+  /** Delays the process's later events by {@code nanos}. Otherwise its work takes no time. */
+  public void chargeCpuTime(long nanos) {
+    busyEndNanos = Math.max(busyEndNanos, queue.getNowNanos()) + nanos;
+  }
+
   void dispatchEvent(EventQueue.Event event) {
+    if (runnableEvents.isEmpty() && busyEndNanos <= queue.getNowNanos()) {
+      runEvent(event);
+      return;
+    }
+    if (runnableEvents.isEmpty()) {
+      queue.scheduleAt(busyEndNanos, null, this::runRunnableEvents);
+    }
+    runnableEvents.add(event);
+  }
+
+  private void runRunnableEvents() {
+    while (!runnableEvents.isEmpty() && busyEndNanos <= queue.getNowNanos()) {
+      runEvent(runnableEvents.remove());
+    }
+    if (!runnableEvents.isEmpty()) {
+      queue.scheduleAt(busyEndNanos, null, this::runRunnableEvents);
+    }
+  }
+
+  private void runEvent(EventQueue.Event event) {
     if (isAlive && isPaused) {
       deferredEvents.add(event);
     } else if (isAlive) {
