@@ -34,6 +34,7 @@ The achieved rates describe that machine under these faults, and not the system'
 | 2 | 8 | 453 | 96.8 of 100 | 59 | 60,421 | 38,349 | 3,888 | 108,303 | 7,447 | An early version. `offered_rate` failed, and `deliveries` lacked commands of 5 resources, before it read `skipped_command`. |
 | 1 | 8 | 346 | 2,000 | 176 | 760,027 | 92,514 | 24,936 | 854,440 | 5,715 | The final lookups timed out, as above. After a restart from the same disks, with only a part of those lookups, all 43 checks passed. |
 | 4 | 18 | 435 | 2,000 | 282 | 942,586 | 158,094 | 50,082 | 1,108,394 | 10,150 | All 43 checks passed, in 17 minutes, on `566b1360`. |
+| 7 | 18 | 244 | 500 | 246 | 142,826 | 74,874 | 14,027 | 222,336 | 7,098 | All 43 checks passed, on `566b1360`. |
 
 The `faults` scenario, with seed 5, found that a compensation listed equal `reversing_effects` next to each other, and so not in their committed order.
 
