@@ -9,6 +9,7 @@ import dev.fenceline.admin.restore.RecoveryReport;
 import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.wire.Certificate;
@@ -109,6 +110,10 @@ final class RecoveryOperator {
           RecoveryReport report =
               new RestoreAcceptance(access, directory, files)
                   .acceptRestores(!hasExternalService(), Set.of());
+          if (lacksOnlyVersion3Certificates(report)) {
+            report =
+                new RestoreAcceptance(access, directory, files).acceptRestores(true, Set.of());
+          }
           if (report.isRefused()) {
             throw new IOException(report.listProblems().toString());
           }
@@ -124,6 +129,14 @@ final class RecoveryOperator {
           }
           return parts;
         });
+  }
+
+  /** The refusal's remedy is {@code --ignore-unreachable}, if no planner has the certificate. */
+  private boolean lacksOnlyVersion3Certificates(RecoveryReport report) {
+    return cluster.getPlan().initialVersion() != ProtocolVersion.LATEST
+        && report.isRefused()
+        && report.listProblems().stream()
+            .allMatch(problem -> problem.source().name().startsWith("the planner of "));
   }
 
   /** Returns whether the command has finished. */

@@ -95,6 +95,22 @@ final class ResolverScenarioTest {
     assertThat(resolveCount.get() / 20).isBetween(1, 2 * attemptCount);
   }
 
+  /** A hot group gets this many batches from each of the cluster's groups while it is slow. */
+  @Test
+  void sendsAboutOneBatchASecondToAGroupThatDoesNotAnswer() {
+    strandReservation();
+    cluster.listReplicas(0).forEach(node -> node.getProcess().pause());
+    cluster.runFor(Duration.ofSeconds(10));
+    AtomicInteger batchCount = new AtomicInteger();
+    countResolves(batchCount, 0);
+
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(batchCount.get()).isBetween(1, 30);
+    cluster.listReplicas(0).forEach(node -> node.getProcess().resume());
+    waitUntilReservationCountIs(0);
+  }
+
   @Test
   void ordersNoResolveInASuspendedHome() {
     strandReservation();
