@@ -111,8 +111,7 @@ final class RecoveryOperator {
               new RestoreAcceptance(access, directory, files)
                   .acceptRestores(!hasExternalService(), Set.of());
           if (lacksOnlyVersion3Certificates(report)) {
-            report =
-                new RestoreAcceptance(access, directory, files).acceptRestores(true, Set.of());
+            report = new RestoreAcceptance(access, directory, files).acceptRestores(true, Set.of());
           }
           if (report.isRefused()) {
             throw new IOException(report.listProblems().toString());

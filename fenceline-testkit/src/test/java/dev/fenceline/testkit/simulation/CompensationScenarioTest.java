@@ -40,6 +40,15 @@ final class CompensationScenarioTest {
   private Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
 
   @Test
+  void reportsRepeatedEffectsInTheOrderOfTheCommit() {
+    Effect refund = new Effect.PostLedgerLine(FEE.resource(), -72, NO_MINIMUM, "");
+    commitEffects("fees", FEE, refund, FEE);
+    assertThat(compensateDecision("fees").reversingEffects())
+        .map(effect -> ((Effect.PostLedgerLine) effect).amount())
+        .containsExactly(-5L, 72L, -5L);
+  }
+
+  @Test
   void repeatsTheRecordedResultAfterTheParticipantHasForgottenIt() {
     commitEffects("booking", acquireLease(BERTH, 100, 200));
     Compensation first = compensateDecision("booking");

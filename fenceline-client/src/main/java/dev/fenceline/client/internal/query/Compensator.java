@@ -23,11 +23,8 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -345,19 +342,14 @@ public final class Compensator {
       List<Effect> effects,
       @Nullable Infeasibility failure) {
     Set<Effect> included = new HashSet<>(effects);
-    // After a zone move, the recorded parts have another order than the reversal.
-    Map<Effect, Integer> indexes = new HashMap<>();
-    listEffects(reversals).forEach(effect -> indexes.putIfAbsent(effect, indexes.size()));
     return new Compensation(
         status,
         Optional.ofNullable(outcome),
-        effects.stream()
+        sortAsInReversal(effects, reversals).stream()
             .filter(
                 effect ->
                     !(effect instanceof Effect.VoidWindow
                         || effect instanceof Effect.ExpectVersion))
-            .sorted(
-                Comparator.comparingInt(effect -> indexes.getOrDefault(effect, Integer.MAX_VALUE)))
             .toList(),
         listEffects(reversals).stream()
             .filter(effect -> Reversal.isLeaseEffect(effect) && !included.contains(effect))
@@ -365,6 +357,19 @@ public final class Compensator {
         reversals.stream().flatMap(reversal -> reversal.commands().stream()).toList(),
         Optional.ofNullable(failure),
         Optional.empty());
+  }
+
+  /** After a zone move, the recorded parts have another order. Effects may repeat. */
+  private static List<Effect> sortAsInReversal(List<Effect> effects, List<Reversal> reversals) {
+    List<Effect> remaining = new ArrayList<>(effects);
+    List<Effect> sorted = new ArrayList<>();
+    for (Effect effect : listEffects(reversals)) {
+      if (remaining.remove(effect)) {
+        sorted.add(effect);
+      }
+    }
+    sorted.addAll(remaining);
+    return sorted;
   }
 
   private static List<Effect> listEffects(List<Reversal> parts) {
