@@ -1,6 +1,6 @@
 # The run on 1,000 machines
 
-[The figures](../docs/performance.md#1000-small-machines) are from one run. This entry has what led to it, and what explains its misses.
+[The figures](earlier-figures.md#1000-small-machines) are from one run. This entry has what led to it, and what explains its misses.
 
 ## The steps
 
