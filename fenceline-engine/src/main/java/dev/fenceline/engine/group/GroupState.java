@@ -277,7 +277,7 @@ public final class GroupState {
     if (groupConfig == null || change.getGeneration() != groupConfig.getGeneration() + 1) {
       return;
     }
-    updateShardHold(change.getMember());
+    applyConsumerChange(change.getMember());
     boolean isOwnReplacement =
         Principal.decode(change.getMember().getPrincipal()).isReplicaOf(group)
             && !change.getMember().getRetiredPublicKey().isEmpty();
@@ -291,13 +291,16 @@ public final class GroupState {
   }
 
   /** A new shard has acknowledged nothing, so it takes over the hold. */
-  private void updateShardHold(MemberChange change) {
+  private void applyConsumerChange(MemberChange change) {
     Principal member = Principal.decode(change.getPrincipal());
     if (member.role() != Principal.Role.CONSUMER) {
       return;
     }
     boolean wasConsumer = authorizer.listConsumers().contains(member.index());
     boolean isConsumer = change.getEntry().getGroupsList().contains(group);
+    if (wasConsumer != isConsumer && rules.hasConsumerFailover()) {
+      sharedConsumers.recordMembership(member.index(), isConsumer);
+    }
     if (wasConsumer && !isConsumer && change.getHoldsUndeliveredBlocks()) {
       retention.startShardHold(member.index());
     } else if (!wasConsumer && isConsumer && change.getEntry().getPort() != 0) {

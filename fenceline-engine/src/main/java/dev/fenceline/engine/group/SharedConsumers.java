@@ -10,6 +10,7 @@ import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.wire.ConsumerJoin;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailoverAction;
 import dev.fenceline.protocol.wire.FailoverResult;
@@ -31,6 +32,7 @@ import java.util.TreeMap;
 public final class SharedConsumers {
   private final GroupState group;
   private final Map<Integer, FailoverState> states = new TreeMap<>();
+  private final Map<Integer, ConsumerJoin> joins = new TreeMap<>();
   private FailoverState restoredOutages = FailoverState.getDefaultInstance();
   private boolean isRowChanged;
 
@@ -40,6 +42,7 @@ public final class SharedConsumers {
     if (row != null) {
       FailoverRow stored = KeySpace.parseRow(FailoverRow.parser(), row);
       stored.getStatesList().forEach(state -> states.put(state.getSharedConsumer(), state));
+      stored.getJoinsList().forEach(join -> joins.put(join.getConsumer(), join));
       restoredOutages = stored.getRestoredOutages();
     }
   }
@@ -49,6 +52,7 @@ public final class SharedConsumers {
       throws RefusalException {
     checkUpdate(sender, update);
     FailoverState.Builder state = loadState(update.getSharedConsumer());
+    restartIfAbandoned(sender, state);
     boolean isSameHistory = update.getRestartEpoch() == state.getRestartEpoch();
     if (isSameHistory && update.getRevision() == state.getRevision()) {
       applyAction(sender, update, state);
@@ -122,6 +126,21 @@ public final class SharedConsumers {
     isRowChanged = true;
   }
 
+  /** Records that the current block adds {@code consumer} to the group, or removes it. */
+  void recordMembership(int consumer, boolean isAdded) {
+    if (isAdded) {
+      joins.put(
+          consumer,
+          ConsumerJoin.newBuilder()
+              .setConsumer(consumer)
+              .setPrecedingSequence(group.sequence - 1)
+              .build());
+    } else {
+      joins.remove(consumer);
+    }
+    isRowChanged = true;
+  }
+
   /** Lists the shared consumers of applications, unless the group has lost their members. */
   List<FailoverState> listApplications() {
     return states.values().stream()
@@ -135,7 +154,7 @@ public final class SharedConsumers {
 
   void captureChanges(Checkpoint checkpoint) {
     if (isRowChanged) {
-      FailoverRow.Builder stored = FailoverRow.newBuilder().addAllStates(states.values());
+      FailoverRow.Builder stored = FailoverRow.newBuilder().addAllStates(states.values()).addAllJoins(joins.values());
       if (restoredOutages.getRestartEpoch() > 0) {
         stored.setRestoredOutages(restoredOutages);
       }
@@ -196,10 +215,44 @@ public final class SharedConsumers {
         state.setOutages(restoredOutages.getOutages());
       }
     } else if (stored == null) {
-      long cursor = CommandCursors.createBlockEnd(group.retention.getAcknowledgedSequence(shared));
+      long cursor = CommandCursors.createBlockEnd(findStartSequence(shared));
       state.setClaimedCursor(cursor).setFinishedCursor(cursor);
     }
     return state;
+  }
+
+  /**
+   * Returns the block after which the commands of {@code consumer} begin. Another consumer may have
+   * run those from before it joined the group.
+   */
+  private long findStartSequence(int consumer) {
+    long sequence =
+        Math.max(group.retention.getAcknowledgedSequence(consumer), getJoinSequence(consumer));
+    // Pruning waits for a member, so this one has joined at an unrecorded block, or not yet.
+    return sequence < group.retention.getPrunedSequence() ? group.sequence - 1 : sequence;
+  }
+
+  /** Returns the last block before {@code consumer} joined the group, or 0 without a record. */
+  private long getJoinSequence(int consumer) {
+    return joins.getOrDefault(consumer, ConsumerJoin.getDefaultInstance()).getPrecedingSequence();
+  }
+
+  /**
+   * If every instance has left the group and it has pruned beyond their finished cursor, no stream
+   * can resume there. An instance that has joined since then starts like a new consumer.
+   */
+  private void restartIfAbandoned(Principal sender, FailoverState.Builder state) {
+    long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
+    if (state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER
+        && finishedSequence < group.retention.getPrunedSequence()
+        && finishedSequence < getJoinSequence(sender.index())) {
+      long cursor = CommandCursors.createBlockEnd(findStartSequence(sender.index()));
+      state
+          .setRevision(state.getRevision() + 1)
+          .clearInstanceId()
+          .setClaimedCursor(Math.max(cursor, state.getClaimedCursor()))
+          .setFinishedCursor(cursor);
+    }
   }
 
   private void applyAction(Principal sender, FailoverUpdate update, FailoverState.Builder state) {
