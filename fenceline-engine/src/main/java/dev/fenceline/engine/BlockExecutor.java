@@ -24,6 +24,7 @@ import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.AdvanceClockRequest;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -345,9 +346,21 @@ final class BlockExecutor {
               () -> Results.encodeAcknowledgement(pending.batch.digest(), pending.requestIndex));
       default -> {
         executeAcknowledgedRequest(sender, request);
-        yield Results.encodeAcknowledgement(pending.batch.digest(), pending.requestIndex);
+        yield Results.encodeAcknowledgement(
+            pending.batch.digest(), pending.requestIndex, getDeclaredGeneration(request));
       }
     };
+  }
+
+  /** Returns Acknowledged.membership_generation for {@code request}, which has been executed. */
+  private int getDeclaredGeneration(Request request) {
+    return request.hasMembershipChange()
+            && state.groupConfig != null
+            && MembershipLog.parseChange(request.getMembershipChange())
+                .getMember()
+                .getHoldsUndeliveredBlocks()
+        ? state.groupConfig.getGeneration()
+        : 0;
   }
 
   private void executeAcknowledgedRequest(Principal sender, Request request)

@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.InspectedReservation;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReinstatedHeads;
+import dev.fenceline.protocol.wire.RemovedShard;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
@@ -77,6 +78,9 @@ final class CertifiedChain {
   /** The last block of the record that belongs to the recovery, or 0. */
   private long recordedSequence;
 
+  /** The record has the lost blocks through the membership change with this generation. */
+  private int recordedGeneration;
+
   private long resumedRestartEpoch;
   private long resultCount;
   private boolean hasDroppedBlock;
@@ -113,10 +117,23 @@ final class CertifiedChain {
               earlier.isDropped(head.getGroup(), history.getRestartEpoch(), block.origin());
           if (block.isLost() && !hasDroppedBlock) {
             block.results().forEach(this::indexResult);
+            block.results().forEach(this::indexGeneration);
             recordedSequence = block.origin().getSequence();
             visitor.visitBlock(block);
           }
         });
+  }
+
+  /** Lists the removed shards whose removal the record does not reach. */
+  List<RemovedShard> listUncoveredShards() {
+    return head.answer().getProgress().getRemovedShardsList().stream()
+        .filter(removed -> removed.getGeneration() > recordedGeneration)
+        .toList();
+  }
+
+  private void indexGeneration(Result result) {
+    recordedGeneration =
+        Math.max(recordedGeneration, result.getAcknowledged().getMembershipGeneration());
   }
 
   @Nullable ZoneSeal findActivatedSeal(int moveId) {

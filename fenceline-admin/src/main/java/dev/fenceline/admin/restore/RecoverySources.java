@@ -140,7 +140,7 @@ final class RecoverySources {
     } catch (IOException exception) {
       report.addUnreachable(RecoverySource.LEDGER, String.valueOf(exception.getMessage()));
     }
-    UnreadConsumers.reportConsumers(session.access, head, report);
+    UnreadConsumers.reportConsumers(session.access, chain, report);
   }
 
   /**

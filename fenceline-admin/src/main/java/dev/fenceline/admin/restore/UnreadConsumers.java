@@ -5,6 +5,7 @@ import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.GroupConfigs;
+import dev.fenceline.protocol.wire.RemovedShard;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -15,14 +16,21 @@ import java.util.Set;
 final class UnreadConsumers {
   private UnreadConsumers() {}
 
-  static void reportConsumers(RecoveryAccess access, Inspection suspended, RecoveryReport report)
+  static void reportConsumers(RecoveryAccess access, CertifiedChain chain, RecoveryReport report)
       throws IOException {
+    Inspection suspended = chain.head;
     ClusterConfig config = access.getVerifier().getConfig();
     GroupConfigs.listConsumers(config, suspended.getGroup()).stream()
         .map(Principal::ofConsumer)
         .filter(consumer -> !config.listLedgerShards().contains(consumer))
         .forEach(report::addApplicationConsumer);
     reportWithdrawnShards(access, suspended, report);
+    for (RemovedShard removed : chain.listUncoveredShards()) {
+      report.addUnreachable(
+          RecoverySource.ofShard(Principal.ofConsumer(removed.getConsumer())),
+          "membership generation=%d has removed this shard from group=%d, and neither the backup nor the record reaches that change, so the shard may have delivered more. Give the group to a new shard that has this one's group-%2$d directory, or add --ignore-unreachable if that is lost"
+              .formatted(removed.getGeneration(), suspended.getGroup()));
+    }
   }
 
   /** Reports each consumer that the cluster file has lost by an edit. */

@@ -13,7 +13,7 @@ final class ShardHoldOption {
   @Option(
       names = "--discard-undelivered",
       description =
-          "Let each group that this ledger shard leaves prune the blocks that it has not delivered. Their commands may never run.")
+          "Let each group that this ledger shard leaves prune the blocks that it has not delivered. Their commands may never run, and accept-restore does not ask for this shard's record.")
   boolean discardsUndelivered;
 
   MembershipChange.Builder applyTo(ClusterConfig config, MembershipChange.Builder change) {

@@ -11,6 +11,8 @@ import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
+import dev.fenceline.protocol.wire.MemberChange;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
 import java.util.List;
@@ -174,6 +176,74 @@ class StandbyRecordsTest extends RecoveryTestBase {
         .flatMap(result -> result.getRestore().getRestoredOutages().getOutages().getOutagesList())
         .map(Outage::getResource)
         .containsExactly(isIgnored ? "T01/z0/crane" : "T01/z0/gate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesARecordThatEndsBeforeTheRemovalOfAnotherShard(boolean isRemovedBeforeFailure)
+      throws IOException {
+    commitLine();
+    int keptSequence = getSequence(0);
+    cluster.recordBlocks(0);
+    commitLine();
+    signShardEntry(false);
+    if (isRemovedBeforeFailure) {
+      cluster.awaitMembership(0);
+    }
+    restoreGroup(0, keptSequence);
+
+    assertRefused(List.of(), "UNREACHABLE: consumer-1: membership generation=1 has removed");
+
+    cluster.ignoresUnreachable = true;
+    resumeGroups(List.of());
+    assertThat(readBalance(0)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsARemovalThatTheBackupOrTheRecordReaches(boolean isInBackup) throws IOException {
+    commitLine();
+    int earlierSequence = getSequence(0);
+    signShardEntry(false);
+    cluster.awaitMembership(0);
+    if (!isInBackup) {
+      cluster.recordBlocks(0);
+    }
+    restoreGroup(0, isInBackup ? getSequence(0) : earlierSequence);
+
+    resumeGroups(List.of());
+
+    assertThat(readBalance(0)).isOne();
+  }
+
+  @Test
+  void readsTheRecordOfARemovedShardThatIsAddedAgain() throws IOException {
+    commitLine();
+    int keptSequence = getSequence(0);
+    cluster.recordBlocks(0);
+    commitLine();
+    shards.recordStandbyBlocks();
+    restoreGroup(0, keptSequence);
+    signShardEntry(false);
+    assertRefused(List.of(), "UNREACHABLE: consumer-1");
+
+    signShardEntry(true);
+    resumeGroups(List.of());
+
+    assertThat(readBalance(0)).isEqualTo(2);
+  }
+
+  /** Signs the removal of the second shard, as {@code member revoke} does, or its addition. */
+  private void signShardEntry(boolean isAdded) throws IOException {
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    MemberChange.Builder member =
+        change.getMemberBuilder().setPrincipal(StandbyCluster.STANDBY.encode());
+    if (isAdded) {
+      member.getEntryBuilder().setHost("localhost").setPort(2).addGroups(0);
+    } else {
+      member.setHoldsUndeliveredBlocks(true);
+    }
+    cluster.publishChange(change, cluster.getVerifier().getConfig().log().getRecoveryGeneration());
   }
 
   private void commitLine() {

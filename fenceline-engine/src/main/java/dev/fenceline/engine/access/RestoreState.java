@@ -351,6 +351,20 @@ public final class RestoreState {
     return row.getProgressBuilder();
   }
 
+  /** A shard that a suspended group removes may have delivered lost blocks. */
+  public void recordRemovedShard(int consumer, int generation) {
+    if (isSuspended) {
+      updateProgress().addRemovedShardsBuilder().setConsumer(consumer).setGeneration(generation);
+    }
+  }
+
+  /** A new shard replaces the removed ones: its recovery declares whether it has their record. */
+  public void clearRemovedShards() {
+    if (isSuspended && getProgress().getRemovedShardsCount() > 0) {
+      updateProgress().clearRemovedShards();
+    }
+  }
+
   /** From now on, refuses the certificates of the blocks that {@code head} declares as lost. */
   public void voidLostBlocks(Receipt head, ExecutionRules rules) {
     for (Restore restore : head.getRestoresList()) {

@@ -70,9 +70,17 @@ public final class Results {
   }
 
   public static ByteString encodeAcknowledgement(ByteString batchDigest, int requestIndex) {
+    return encodeAcknowledgement(batchDigest, requestIndex, /* membershipGeneration= */ 0);
+  }
+
+  public static ByteString encodeAcknowledgement(
+      ByteString batchDigest, int requestIndex, int membershipGeneration) {
     return Result.newBuilder()
         .setAcknowledged(
-            Acknowledged.newBuilder().setBatchDigest(batchDigest).setRequestIndex(requestIndex))
+            Acknowledged.newBuilder()
+                .setBatchDigest(batchDigest)
+                .setRequestIndex(requestIndex)
+                .setMembershipGeneration(membershipGeneration))
         .build()
         .toByteString();
   }

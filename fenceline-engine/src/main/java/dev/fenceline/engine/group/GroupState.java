@@ -277,7 +277,7 @@ public final class GroupState {
     if (groupConfig == null || change.getGeneration() != groupConfig.getGeneration() + 1) {
       return;
     }
-    applyConsumerChange(change.getMember());
+    applyConsumerChange(change.getMember(), change.getGeneration());
     boolean isOwnReplacement =
         Principal.decode(change.getMember().getPrincipal()).isReplicaOf(group)
             && !change.getMember().getRetiredPublicKey().isEmpty();
@@ -291,7 +291,7 @@ public final class GroupState {
   }
 
   /** A new shard has acknowledged nothing, so it takes over the hold. */
-  private void applyConsumerChange(MemberChange change) {
+  private void applyConsumerChange(MemberChange change, int generation) {
     Principal member = Principal.decode(change.getPrincipal());
     if (member.role() != Principal.Role.CONSUMER) {
       return;
@@ -303,8 +303,10 @@ public final class GroupState {
     }
     if (wasConsumer && !isConsumer && change.getHoldsUndeliveredBlocks()) {
       retention.startShardHold(member.index());
+      restores.recordRemovedShard(member.index(), generation);
     } else if (!wasConsumer && isConsumer && change.getEntry().getPort() != 0) {
       retention.endShardHold();
+      restores.clearRemovedShards();
     }
   }
 

@@ -154,7 +154,8 @@ public final class SharedConsumers {
 
   void captureChanges(Checkpoint checkpoint) {
     if (isRowChanged) {
-      FailoverRow.Builder stored = FailoverRow.newBuilder().addAllStates(states.values()).addAllJoins(joins.values());
+      FailoverRow.Builder stored =
+          FailoverRow.newBuilder().addAllStates(states.values()).addAllJoins(joins.values());
       if (restoredOutages.getRestartEpoch() > 0) {
         stored.setRestoredOutages(restoredOutages);
       }
