@@ -295,6 +295,12 @@ final class CertifiedChain {
     List<RestoreRequest.Builder> steps = new ArrayList<>();
     visitRecord(
         block -> {
+          if (!reinstatedHeads.isEmpty()
+              && !reinstatedHeads.containsKey(block.origin().getRestartEpoch())
+              && block.isContiguous()) {
+            // A restore that has reinstated nothing has no heads that end the earlier history.
+            recordHeads(steps);
+          }
           for (Result result : block.results()) {
             ZoneMoveStatus zoneMove = result.getZoneMove();
             if (zoneMove.hasImportedPage() || zoneMove.getPhase() == ZoneMovePhase.ZONE_ACTIVE) {

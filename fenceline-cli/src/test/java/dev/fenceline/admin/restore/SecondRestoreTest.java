@@ -28,6 +28,29 @@ class SecondRestoreTest extends RecoveryTestBase {
     assertApplied(0, run);
   }
 
+  /** A consumer of the original history needs its head before the later history's commits. */
+  @Test
+  void recordsTheHeadOfAHistoryThatARestoreWithoutALossHasEnded() throws IOException {
+    cluster.appendBlock(0);
+    int backupSequence = getSequence(0);
+    planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.recordBlocks(0);
+    restoreGroup(0, getSequence(0));
+    resumeGroups(List.of());
+    Planner.Run later = planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.recordBlocks(0);
+    restoreGroup(0, backupSequence);
+
+    resumeGroups(List.of());
+
+    assertApplied(0, later);
+    assertThat(
+            EngineGroup.streamResults(cluster.groups.get(0).blocks)
+                .takeWhile(result -> !result.getApplied().getDecision().equals(later.getDecision()))
+                .flatMap(result -> result.getRestore().getReinstatedHeadsList().stream()))
+        .anyMatch(head -> head.getRestartEpoch() == 0 && head.getSequence() > backupSequence);
+  }
+
   /**
    * Group 1 has forgotten the attempt, so only its blocks have its vote. Group 2 still holds the
    * reservation of the winner.
