@@ -10,6 +10,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,9 @@ final class ExecutorNode extends Node {
   private final ExecutorOptions options;
   private final Equipment equipment;
   private @Nullable ExecutorEndpoint executor;
+
+  /** The blocks that restores had removed at the last start, which this process cannot receive. */
+  private int removedBlockCount;
 
   ExecutorNode(
       SimulatedCluster cluster, Principal principal, ExecutorOptions options, Equipment equipment) {
@@ -44,6 +48,8 @@ final class ExecutorNode extends Node {
 
   @Override
   Endpoint createEndpoint(Environment environment) {
+    removedBlockCount =
+        cluster.getMonitor().findRestoreOracle().map(RestoreOracle::getRemovedBlockCount).orElse(0);
     Scheduler scheduler = environment.scheduler();
     var consumer =
         new ConsumerEndpoint(
@@ -65,11 +71,9 @@ final class ExecutorNode extends Node {
     return consumer.getStreams();
   }
 
-  /** Only a restore may end an executor. The operator then restarts it. */
+  /** Only the loss of a command may end an executor. The operator then restarts it. */
   private void onFailure(Throwable failure) {
-    if (cluster.getMonitor().allowsRestores()
-        && failure.getCause() instanceof DeliveryException cause
-        && cause.getCode() == DeliveryException.Code.COMMITS_LOST) {
+    if (failure.getCause() instanceof DeliveryException cause && reportsLostCommand(cause)) {
       ExecutorEndpoint failed = getExecutor();
       cluster.getQueue().schedule(0, () -> restartIfCurrent(failed));
     } else {
@@ -80,6 +84,18 @@ final class ExecutorNode extends Node {
               Violations.Invariant.COMMAND_FAILOVER,
               "the executor of " + getPrincipal() + " failed: " + failure);
     }
+  }
+
+  /** The cause of such a failure has the position in the group whose restore lost the command. */
+  private boolean reportsLostCommand(DeliveryException failure) {
+    RestoreOracle oracle = cluster.getMonitor().findRestoreOracle().orElse(null);
+    return oracle != null
+        && failure.getCode() == DeliveryException.Code.COMMITS_LOST
+        && failure.getCause() instanceof DeliveryException cause
+        && cause
+            .getResumePosition()
+            .filter(position -> oracle.hasDroppedCommand(position.getGroup(), removedBlockCount))
+            .isPresent();
   }
 
   private void restartIfCurrent(ExecutorEndpoint failed) {

@@ -243,6 +243,50 @@ final class ConsumerFailoverScenarioTest {
     }
   }
 
+  @Test
+  void continuesAfterARestoreThatPrecedesOneWithoutAnImport(@TempDir Path directory) {
+    createInstances(ClusterPlan.createDefault(1));
+    var oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
+    cluster.getMonitor().setRestoreOracle(oracle);
+    var sampler = new RandomSampler(new SplittableRandom(1));
+    var membership = new MembershipOperator(cluster);
+    var workload = new RestoreWorkload(cluster, sampler, oracle, /* movesZones= */ false, _ -> {});
+    var operator = new RecoveryOperator(cluster, oracle, workload, membership, _ -> {});
+    var older = new SimulatedBackups(cluster, sampler, oracle, 0);
+    var newer = new SimulatedBackups(cluster, sampler, oracle, 0);
+    RestoreSimulation.declareLedgerShard(cluster, membership);
+    first.start();
+    CompletableFuture<Void> termination = first.getExecutor().getTermination();
+    older.createBackup();
+    commitCommand("kept");
+    cluster.runFor(Duration.ofSeconds(10));
+    // The record then ends at or below the first restore point.
+    cluster.getConsumer().kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    newer.createBackup();
+    cluster.getConsumer().start();
+
+    int amount = 0;
+    for (SimulatedBackups backups : List.of(newer, older)) {
+      amount++;
+      backups.restartFromLastBackup();
+      do {
+        backups.startAcceptance();
+      } while (!operator.acceptRestores(directory, Set.of(0)));
+      Branch line =
+          Branch.of(new Effect.PostLedgerLine(ClusterPlan.getZone(0) + "/fees", amount, 0, ""));
+      cluster.runFor(Duration.ofSeconds(5));
+      scenario.awaitResult(
+          cluster
+              .getCoordinator(0)
+              .getClient()
+              .commit(Scenario.createId("fee-" + amount), List.of(line)));
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(termination).isNotDone();
+  }
+
   /** Returns once the command has run, and every process has had time to receive it. */
   private void commitCommand(String name) {
     Branch branch = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", name));

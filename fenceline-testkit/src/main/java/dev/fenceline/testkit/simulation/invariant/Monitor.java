@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -65,8 +66,8 @@ public final class Monitor {
     restoreOracle = oracle;
   }
 
-  public boolean allowsRestores() {
-    return restoreOracle != null;
+  public Optional<RestoreOracle> findRestoreOracle() {
+    return Optional.ofNullable(restoreOracle);
   }
 
   /** A restored group uses its sequences again. */

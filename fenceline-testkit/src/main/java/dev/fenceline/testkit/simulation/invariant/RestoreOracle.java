@@ -53,6 +53,9 @@ public final class RestoreOracle {
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<Integer> restoredGroups = new TreeSet<>();
 
+  /** The blocks that restores have removed from the chains, in the order of their removal. */
+  private final List<BlockResults> removedBlocks = new ArrayList<>();
+
   /** By receipt, the restart epoch of the first plan that has reinstated the block. */
   private final Map<ByteString, Long> reinstatementEpochs = new HashMap<>();
 
@@ -94,6 +97,7 @@ public final class RestoreOracle {
     if (index < chain.size()
         && Restores.getRestartEpoch(receipt)
             > Restores.getRestartEpoch(parseReceipt(chain.getLast().getReceipt()))) {
+      removedBlocks.addAll(chain.subList(index, chain.size()));
       chain.subList(index, chain.size()).clear();
     }
     if (index == chain.size()) {
@@ -114,7 +118,12 @@ public final class RestoreOracle {
   public void observeRestore(
       int group, long restartEpoch, List<BlockResults> backupChain, long keptSequence) {
     checkSafety();
-    chains.set(group, new ArrayList<>(backupChain.stream().limit(keptSequence).toList()));
+    List<BlockResults> kept = backupChain.stream().limit(keptSequence).toList();
+    Set<BlockResults> keptBlocks = new HashSet<>(kept);
+    chains.get(group).stream()
+        .filter(block -> !keptBlocks.contains(block))
+        .forEach(removedBlocks::add);
+    chains.set(group, new ArrayList<>(kept));
     unplannedEpochs.put(group, restartEpoch);
     restoredGroups.add(group);
     namedParts.keySet().removeIf(part -> part.group() == group);
@@ -136,7 +145,8 @@ public final class RestoreOracle {
         .forEach(source -> source.forEach(this::addKnownOutcome));
     files.forEach(
         (certificate, verdict) -> {
-          if (VoteCertificates.splitCertificate(certificate).stream().noneMatch(this::isDropped)) {
+          if (VoteCertificates.splitCertificate(certificate).stream()
+              .noneMatch(part -> isDropped(part.getProof().getReceipts(0)))) {
             addKnownOutcome(verdict.getDecision(), OutcomeId.fromOutcome(verdict.getOutcome()));
           }
         });
@@ -192,8 +202,23 @@ public final class RestoreOracle {
         outcome);
   }
 
-  private boolean isDropped(Certificate certificate) {
-    ByteString bytes = certificate.getProof().getReceipts(0);
+  public int getRemovedBlockCount() {
+    return removedBlocks.size();
+  }
+
+  /**
+   * Returns whether a plan has dropped a block of {@code group} with a command. It ignores the
+   * first {@code skippedCount} removed blocks.
+   */
+  public boolean hasDroppedCommand(int group, int skippedCount) {
+    return removedBlocks.stream()
+        .skip(skippedCount)
+        .filter(block -> parseReceipt(block.getReceipt()).getGroup() == group)
+        .filter(block -> !CommandOracle.listCommands(group, List.of(block)).isEmpty())
+        .anyMatch(block -> isDropped(block.getReceipt()));
+  }
+
+  private boolean isDropped(ByteString bytes) {
     Receipt receipt = parseReceipt(bytes);
     return cuts.stream()
         .anyMatch(
