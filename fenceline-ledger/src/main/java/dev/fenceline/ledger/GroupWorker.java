@@ -315,20 +315,9 @@ final class GroupWorker {
 
   /** Replies when the {@link OutageConfirmation} of the changes so far ends. */
   void startOutageConfirmation(Consumer<LedgerReply.Builder> onReply) throws IOException {
-    GroupState state = ledger.getDurableState();
-    OutagePublisher publisher = Objects.requireNonNull(outagePublisher);
-    // Otherwise the maintenance publishes the outages, once they are known to be current.
-    boolean isPublished = hasCurrentOutages(state) && !publisher.isShared();
-    var confirmation =
-        new OutageConfirmation(
-            Objects.requireNonNull(consumer),
-            group,
-            timeout ->
-                isPublished
-                    ? publisher.publishOutages(state.listOutages(), null, timeout)
-                    : CompletableFuture.completedFuture(null));
+    var confirmation = new OutageConfirmation(Objects.requireNonNull(consumer), group);
     outageConfirmations.add(confirmation);
-    confirmation.onDurablePosition(state.getPosition(group), prepareConfirmation(state));
+    confirmOutages();
     var _ =
         confirmation
             .getResult()
@@ -384,6 +373,14 @@ final class GroupWorker {
   private void confirmOutages() throws IOException {
     for (OutageConfirmation confirmation : outageConfirmations) {
       GroupState state = ledger.getDurableState();
+      OutagePublisher publisher = Objects.requireNonNull(outagePublisher);
+      // A journal that may be outdated must not replace the group's list.
+      if (publisher.isShared()) {
+        confirmation.startOnce(_ -> CompletableFuture.completedFuture(null));
+      } else if (hasCurrentOutages(state)) {
+        confirmation.startOnce(
+            timeout -> publisher.publishOutages(state.listOutages(), null, timeout));
+      }
       confirmation.onDurablePosition(state.getPosition(group), prepareConfirmation(state));
     }
   }

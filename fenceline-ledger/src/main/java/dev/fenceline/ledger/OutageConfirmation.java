@@ -16,21 +16,28 @@ import java.util.function.Supplier;
 final class OutageConfirmation {
   static final Duration TIMEOUT = Duration.ofSeconds(20);
 
+  private final CompletableFuture<Function<CompletableFuture<?>, CompletableFuture<?>>> publisher =
+      new CompletableFuture<>();
   private final CompletableFuture<Position> head;
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
+  /** The change must already be durable. */
+  OutageConfirmation(EffectConsumer consumer, int group) {
+    head =
+        publisher
+            .thenCompose(publish -> publish.apply(result))
+            .thenCompose(_ -> consumer.readCertifiedHead(group, TIMEOUT));
+    var _ = head.handle((_, failure) -> failure != null && result.complete(false));
+    var _ = result.completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
   /**
-   * The change must already be durable.
+   * Only the first call has an effect.
    *
    * @param publish stores the outages in the group, unless its argument completes first
    */
-  OutageConfirmation(
-      EffectConsumer consumer,
-      int group,
-      Function<CompletableFuture<?>, CompletableFuture<?>> publish) {
-    head = publish.apply(result).thenCompose(_ -> consumer.readCertifiedHead(group, TIMEOUT));
-    var _ = head.handle((_, failure) -> failure != null && result.complete(false));
-    var _ = result.completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  void startOnce(Function<CompletableFuture<?>, CompletableFuture<?>> publish) {
+    publisher.complete(publish);
   }
 
   /** Completes, on any thread, with whether the group has confirmed the change. */

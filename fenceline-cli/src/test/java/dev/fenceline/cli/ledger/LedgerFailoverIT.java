@@ -109,6 +109,33 @@ final class LedgerFailoverIT {
   }
 
   @Test
+  void keepsAnOutageThatASoleShardReceivesBeforeItsPositionIsVerified() throws Exception {
+    startCluster("--no-ledger-standbys");
+    Principal shard = Principal.ofConsumer(0);
+    List<Principal> stopped =
+        List.of(Principal.ofReplica(0, 4), Principal.ofReplica(0, 5), Principal.ofReplica(0, 6));
+    cluster.killMember(shard);
+    cluster.kill(stopped);
+    cluster.start(List.of(shard));
+    var change = ledger.setOutage(BROKEN_CRANE, true, "hoist fault");
+    await().atMost(TIMEOUT).until(() -> ledger.readStatus(0).join().getOutagesCount() == 1);
+    for (Principal replica : stopped) {
+      cluster.startMember(replica);
+    }
+    // If the replicas start slowly, the first change times out, and is not confirmed.
+    if (change.handle((_, failure) -> failure != null).join()) {
+      cluster.start(stopped);
+      ledger.setOutage(BROKEN_CRANE, true, "hoist fault").join();
+    }
+
+    destroyShard(shard);
+    recoverShard(shard);
+
+    assertThat(awaitState(commitCommand(BROKEN_CRANE), BROKEN_CRANE))
+        .isEqualTo(CommandState.COMMAND_REFUSED);
+  }
+
+  @Test
   void recoversASoleShardAndPrefersTheReportsOfAnApplication() throws Exception {
     startCluster("--application-consumers=1");
     ledger.setOutage(BROKEN_CRANE, true, "hoist fault").join();
