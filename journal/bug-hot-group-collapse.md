@@ -26,7 +26,9 @@ The run before 0.1.0 gave the hot zone a group and hosts of its own, and had no 
 - A replica asks nobody while its own group has not ordered an answer.
 - It subscribes only if its previous batch to that group was answered and ordered promptly.
 
-The cost: under a faulty leader, a follower that has picked a silent replica of the other group stays with it for about 4 s instead of 1 s. A group whose blocks always take over 250 ms never subscribes, so it gets withheld results only by asking.
+The cost was found by a model-run tester, in the simulator. Beside an attempt in doubt and 2 liars in each group, one of them the leader, a stranded reservation took 2.4 to 26 s to release, against 2.4 s before.
+Without liars it took at most 3.2 s. Changing the replica after every backed-off batch would shorten that, but adds handshakes in exactly the state that the fix is for, and I could not measure it again.
+It is a known issue. Also, a group whose blocks always take over 250 ms never subscribes, so it gets withheld results only by asking.
 
 **Tests.** `ResolverScenarioTest.sendsAboutOneBatchASecondToAGroupThatDoesNotAnswer` allows 30 batches in 20 s, and counted 134 before. `ResolveWindowTest` has the intervals. The last two rules have no test that fails without them.
 

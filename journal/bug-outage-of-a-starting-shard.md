@@ -7,4 +7,4 @@ but still reported success. Until then the group had no copy of the outage.
 
 **Fix.** The confirmation waits until the shard may publish, and then until the group has stored the list.
 
-**Test.** `LedgerFailoverIT.keepsAnOutageThatASoleShardReceivesBeforeItsPositionIsVerified`. Without the fix it passes whenever the maintenance happens to run before the shard is killed.
+**Test.** `LedgerFailoverIT.keepsAnOutageThatASoleShardReceivesBeforeItsPositionIsVerified`. It failed 3 of 3 runs without the fix, though it could pass if the maintenance ran just before the shard is killed.
