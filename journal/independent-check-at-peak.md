@@ -42,3 +42,21 @@ The `faults` scenario, with seed 5, found that a compensation listed equal `reve
 
 No run has yet committed 2,000 decisions/s between its faults; that needs a machine with free cores. The new checks have failed only on altered records, and not on a planted bug in real processes.
 A snapshot page may fail with `SNAPSHOT_EXPIRED` at any time in this scenario, since the checker does not model `scan_undo_bytes`. A watch is not checked for effects that it lacks at its end; the three streams from the first block are.
+
+## After the last fixes
+
+A model-run tester repeated the scenario on 32 cores with the optimizing compiler. Both runs passed all 43 checks that apply.
+
+| commit | offered/s | answered/s | decisions | committed |
+| --- | --- | --- | --- | --- |
+| `8fe44d09`, which lacks [one fix](bug-outage-of-a-starting-shard.md) | 2,000 | 1,540 | 470,769 | 308,282 |
+| `630ba699`, beside other load | 500 | 331 | 146,363 | 93,549 |
+
+The first run reached 2,000/s in 7 of its 19 ten-second windows. The worst windows had the last zone move and the total power loss.
+
+The same tester reviewed the checks that the scenario had relaxed. These gaps remain:
+
+- `retained_outcomes` omits the end of a `block_resource`. The first run's 712 were checked separately, and held.
+- `command_states` accepts any state that an application has reported, also in scenarios without `command_results`.
+- `statuses` accepts any `SNAPSHOT_EXPIRED` page in this scenario.
+- `deliveries` excuses a skipped command in groups other than the recovered shard's too.
