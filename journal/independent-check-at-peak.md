@@ -40,7 +40,7 @@ The `faults` scenario, with seed 5, found that a compensation listed equal `reve
 
 ## Limits
 
-No run has yet committed 2,000 decisions/s between its faults; that needs a machine with free cores. The new checks have failed only on altered records, and not on a planted bug in real processes.
+None of the runs above committed 2,000 decisions/s between its faults, for lack of free cores. The new checks have failed only on altered records, and not on a planted bug in real processes.
 A snapshot page may fail with `SNAPSHOT_EXPIRED` at any time in this scenario, since the checker does not model `scan_undo_bytes`. A watch is not checked for effects that it lacks at its end; the three streams from the first block are.
 
 ## After the last fixes
