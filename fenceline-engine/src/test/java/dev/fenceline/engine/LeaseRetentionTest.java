@@ -189,6 +189,30 @@ class LeaseRetentionTest {
         .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
   }
 
+  /** {@link TestGroup} compares the results of replicas that have and lack the deletion. */
+  @Test
+  void forgetsAReleaseAndADeclineAtTheCheckpointThatPrunesTheirDate() {
+    Attempt compensation =
+        createCompensation(commitBooking()).setIsParallel(true).setNonce(-1).build();
+    Principal sender = TestCluster.getSender(compensation);
+    Request resolve = TestCluster.createResolve(compensation);
+    for (TestGroup group : List.of(home, participant)) {
+      assertThat(group.submitRequest(sender, resolve).getReleaseReason())
+          .isEqualTo(ReleaseReason.CANCELLED);
+    }
+
+    pruneAt(LEASE_END + 2 * RETENTION_SECONDS);
+
+    assertThat(cluster.commitAttempt(compensation).getErrorCode())
+        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+    assertThat(home.submitRequest(Principal.ofReplica(1, 0), resolve).getReleaseReason())
+        .isEqualTo(ReleaseReason.OUT_OF_RETENTION);
+    assertThat(participant.submitRequest(Principal.ofReplica(0, 0), resolve).getReleaseReason())
+        .isEqualTo(ReleaseReason.OUT_OF_RETENTION);
+    assertThat(cluster.reserveAttempt(1, compensation).getReleaseReason())
+        .isEqualTo(ReleaseReason.EXPIRED);
+  }
+
   @Test
   void findsTheLongestCommitOfANameAmongMoreDatesThanItsRowLists() {
     DecisionKey.Builder decision = cluster.createDecision().toBuilder();

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Request;
 import java.util.List;
@@ -71,12 +72,38 @@ class MissingResultsTest {
     assertThat(lacksResults(query, 3)).isTrue();
   }
 
-  /** Commits with group 1 as the home, and returns the query for the applied effects. */
+  @Test
+  void lacksACommitThatOutlivesItsPrunedDate() {
+    Query pruned = commitEffects(FREE_LINE);
+    long date = pruned.getAppliedEffects().getDate();
+    cluster.timeMs += 50_000;
+    group.acknowledgeBlocks(0);
+    // The lease has ended, so the commit has no copy.
+    Query query =
+        commitEffects(
+            cluster.createDecision().toBuilder().setDate(date),
+            TestCluster.acquireLease("T01/z1/berth", date, date + 40));
+    long sequence = group.engine.getLastReceipt().getSequence();
+    cluster.timeMs += 20_000;
+    for (int consumer = 0; consumer < 4; consumer++) {
+      group.acknowledgeBlocks(consumer % 2);
+    }
+
+    assertThat(group.readAnswer(pruned.toBuilder()).hasRefusal()).isTrue();
+    assertThat(group.readAnswer(query.toBuilder()).getAppliedEffects().getAppliedCount()).isOne();
+    assertThat(group.store.countRows(KeySpace.APPLIED_COPY)).isZero();
+    assertThat(lacksResults(query, sequence + 1)).isTrue();
+    assertThat(lacksResults(query, sequence)).isFalse();
+  }
+
   private Query commitEffects(Effect... effects) {
+    return commitEffects(cluster.createDecision().toBuilder(), effects);
+  }
+
+  /** Commits with group 1 as the home, and returns the query for the applied effects. */
+  private Query commitEffects(DecisionKey.Builder decision, Effect... effects) {
     Attempt attempt =
-        cluster.createAttempt(
-            cluster.createDecision().toBuilder().setHome("T01/z1").build(),
-            List.of(List.of(effects)));
+        cluster.createAttempt(decision.setHome("T01/z1").build(), List.of(List.of(effects)));
     cluster.commitAttempt(attempt);
     return Query.newBuilder().setAppliedEffects(attempt.getDecision()).build();
   }

@@ -59,9 +59,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * One group as two replicas that must agree on every result, answer and row. The first keeps
+ * One group as three replicas that must agree on every result, answer and row. The first keeps
  * running with a large cache. The second has no cache, stores checkpoints late and is often
- * rebuilt.
+ * rebuilt. The third never has its latest checkpoints stored.
  */
 final class TestGroup {
   /** A result with its certificate. */
@@ -90,6 +90,8 @@ final class TestGroup {
     }
   }
 
+  private static final int UNSTORED_CHECKPOINT_COUNT = 16;
+
   final int group;
   final Engine engine;
   final MemoryStateReader store = new MemoryStateReader();
@@ -117,6 +119,9 @@ final class TestGroup {
   private final ArrayDeque<Checkpoint> shadowCheckpoints = new ArrayDeque<>();
   private final List<BlockInput> redoLog = new ArrayList<>();
   private final List<BlockInput> blocks = new ArrayList<>();
+  private final MemoryStateReader laggingStore = new MemoryStateReader();
+  private final ArrayDeque<Checkpoint> laggingCheckpoints = new ArrayDeque<>();
+  private final Engine laggingEngine;
   private Engine shadow;
 
   TestGroup(TestCluster cluster, int group, SplittableRandom random) {
@@ -128,6 +133,7 @@ final class TestGroup {
             < Setting.RETENTION_SECONDS.getDefaultValue();
     this.engine = createEngine(cluster.config, store);
     this.shadow = createEngine(cluster.uncachedConfig, shadowStore);
+    this.laggingEngine = createEngine(cluster.config, laggingStore);
   }
 
   Reply submitRequest(Principal sender, Request request) {
@@ -212,12 +218,14 @@ final class TestGroup {
       engine.onCheckpointStored(block.sequence());
     }
     executeOnShadow(block, output);
+    executeOnLaggingEngine(block, output);
     return createReplies(output);
   }
 
   Answer readAnswer(Query.Builder query) {
     Answer answer = engine.answerQuery(Principal.OPERATOR, query.build());
     assertThat(shadow.answerQuery(Principal.OPERATOR, query.build())).isEqualTo(answer);
+    assertThat(laggingEngine.answerQuery(Principal.OPERATOR, query.build())).isEqualTo(answer);
     return answer;
   }
 
@@ -256,6 +264,19 @@ final class TestGroup {
     HistoryQuery.Builder query =
         HistoryQuery.newBuilder().setResource(resource).setFromVersion(fromVersion).setLimit(limit);
     return readAnswer(Query.newBuilder().setHistory(query)).getHistory();
+  }
+
+  private void executeOnLaggingEngine(BlockInput block, BlockOutput expected) {
+    BlockOutput output = laggingEngine.executeBlock(block);
+    assertThat(output.results()).isEqualTo(expected.results());
+    if (output.checkpoint() != null) {
+      laggingCheckpoints.add(output.checkpoint());
+    }
+    if (laggingCheckpoints.size() > UNSTORED_CHECKPOINT_COUNT) {
+      Checkpoint checkpoint = laggingCheckpoints.remove();
+      checkpoint.writeTo(laggingStore);
+      laggingEngine.onCheckpointStored(checkpoint.getSequence());
+    }
   }
 
   private void executeOnShadow(BlockInput block, BlockOutput expected) {

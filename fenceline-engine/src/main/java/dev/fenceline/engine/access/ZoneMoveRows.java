@@ -11,9 +11,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.ZoneMoveRow;
 import dev.fenceline.protocol.wire.ZoneMoveRowOrBuilder;
 import dev.fenceline.protocol.wire.ZonePage;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,7 +23,6 @@ public final class ZoneMoveRows {
   private final WriteBuffer rows;
   private final Map<Integer, ZoneMoveRow.Builder> moves = new HashMap<>();
   private final Set<Integer> changedMoveIds = new TreeSet<>();
-  private final List<Integer> deletedPageMoveIds = new ArrayList<>();
 
   public ZoneMoveRows(StateReader reader, WriteBuffer rows) {
     this.rows = rows;
@@ -74,7 +71,8 @@ public final class ZoneMoveRows {
   public void deletePages(ZoneMove move) {
     if (!getRow(move).getArePagesDeleted()) {
       updateRow(move).setArePagesDeleted(true).clearOpenPage();
-      deletedPageMoveIds.add(move.id());
+      rows.deleteRangeAtCheckpoint(
+          KeySpace.ZONE_PAGE.createKey(move.id()), KeySpace.ZONE_PAGE.createKey(move.id() + 1L));
     }
   }
 
@@ -85,13 +83,6 @@ public final class ZoneMoveRows {
     }
     changedMoveIds.clear();
     rows.captureChanges(checkpoint);
-    for (int id : deletedPageMoveIds) {
-      checkpoint.addChange(
-          writer ->
-              writer.deleteRange(
-                  KeySpace.ZONE_PAGE.createKey(id), KeySpace.ZONE_PAGE.createKey(id + 1L)));
-    }
-    deletedPageMoveIds.clear();
   }
 
   public void onCheckpointStored(long sequence) {

@@ -359,9 +359,20 @@ public final class DecisionIndex {
     migration.onCommitApplied(commit, fields);
   }
 
-  public void captureChanges(Checkpoint checkpoint) {
+  /**
+   * Also deletes the dates that are pruned since {@code previousPrunedBeforeDate} was the limit.
+   */
+  public void captureChanges(Checkpoint checkpoint, long previousPrunedBeforeDate) {
     if (rules.retainsCommitsByLeaseEnd()) {
       namedRows.prepareCheckpoint();
+    }
+    if (retention.getPrunedBeforeDate() > previousPrunedBeforeDate) {
+      deletePrunedDates(KeySpace.DECISION, previousPrunedBeforeDate);
+      deletePrunedDates(KeySpace.RELEASE, previousPrunedBeforeDate);
+      deletePrunedDates(KeySpace.APPLIED_COPY, previousPrunedBeforeDate);
+      if (rules.indexesDecisionNames()) {
+        deletePrunedDates(KeySpace.DECISION_NAME, previousPrunedBeforeDate);
+      }
     }
     rows.captureChanges(checkpoint);
   }
@@ -384,6 +395,11 @@ public final class DecisionIndex {
 
   public void onCheckpointStored(long sequence) {
     rows.onCheckpointStored(sequence);
+  }
+
+  private void deletePrunedDates(KeySpace space, long fromDate) {
+    rows.deleteRangeAtCheckpoint(
+        space.createKey(fromDate), space.createKey(retention.getPrunedBeforeDate()));
   }
 
   private @Nullable NamedDecisionRow findNamedRow(RowKey decisionId) {

@@ -1,7 +1,6 @@
 package dev.fenceline.engine.group;
 
 import dev.fenceline.engine.access.BlockBudget;
-import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.WriteBuffer;
@@ -126,14 +125,12 @@ public final class CommandReports {
   }
 
   /** Deletes the reports that have expired since {@code previousTimestamp} was the limit. */
-  void pruneRows(Checkpoint checkpoint, long previousTimestamp) {
+  void pruneRows(long previousTimestamp) {
     long prunedTimestamp = group.retention.getPrunedTimestamp();
     if (prunedTimestamp > previousTimestamp) {
-      checkpoint.addChange(
-          writer ->
-              writer.deleteRange(
-                  KeySpace.COMMAND_REPORT.createKey(previousTimestamp),
-                  KeySpace.COMMAND_REPORT.createKey(prunedTimestamp + 1)));
+      rows.deleteRangeAtCheckpoint(
+          KeySpace.COMMAND_REPORT.createKey(previousTimestamp),
+          KeySpace.COMMAND_REPORT.createKey(prunedTimestamp + 1));
     }
   }
 

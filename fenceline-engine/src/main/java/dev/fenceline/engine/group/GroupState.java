@@ -403,20 +403,17 @@ public final class GroupState {
     recentRecords.captureChanges(checkpoint, clock.getNowMs());
     outbox.captureChanges(checkpoint);
     sharedConsumers.captureChanges(checkpoint);
-    commandReports.rows.captureChanges(checkpoint);
     long prunedTimestamp = retention.getPrunedTimestamp();
-    Checkpoint prunedRanges = new Checkpoint(sequence);
+    long prunedBeforeDate = retention.getPrunedBeforeDate();
     if (redoLog.captureChanges(checkpoint, clock.getNowMs())) {
       // Only now does the redo log need no block.
-      retention.pruneRows(prunedRanges, rules, clock.getTimestamp(), decisions.getPruningLimit());
+      retention.pruneRows(checkpoint, rules, clock.getTimestamp(), decisions.getPruningLimit());
     }
     if (rules.hasConsumerFailover()) {
-      commandReports.pruneRows(prunedRanges, prunedTimestamp);
+      commandReports.pruneRows(prunedTimestamp);
     }
-    // The sweep of decisions needs the new pruned date, and the range deletions must follow its
-    // rows.
-    decisions.captureChanges(checkpoint);
-    checkpoint.addChange(prunedRanges::writeTo);
+    commandReports.rows.captureChanges(checkpoint);
+    decisions.captureChanges(checkpoint, prunedBeforeDate);
     EngineRow row =
         decisions
             .captureState()

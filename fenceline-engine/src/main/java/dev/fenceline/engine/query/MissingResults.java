@@ -73,16 +73,25 @@ public final class MissingResults {
     return Math.max(1, query.getFromVersion()) < resource.history.findFirstVersion(boundary - 1);
   }
 
+  /** The answer for a decision can also read the results of its compensation. */
   private boolean lacksAppliedEffects(DecisionKey decision, long boundary) {
-    if (state.retention.isPruned(decision.getDate())) {
-      return decision.getDate()
-          >= KeySpace.loadEngineRow(reader).getRetention().getPrunedBeforeDate();
-    }
+    return lacksOwnResults(decision, boundary)
+        || lacksOwnResults(decision.toBuilder().setIsCompensation(true).build(), boundary)
+        || (state.decisions.isPruned(decision) && isPruningUnstored());
+  }
+
+  private boolean lacksOwnResults(DecisionKey decision, long boundary) {
     RowKey decisionId = DecisionIds.createDecisionId(decision);
     // The row of a queued commit does not list its earlier results yet.
     return Stream.concat(
             state.commitOrder.listAppliedLocations(decisionId).stream(),
             state.decisions.getRow(decisionId).getAppliedLocationsList().stream())
         .anyMatch(location -> Outbox.getSequence(location) < boundary);
+  }
+
+  /** A row can outlive its date, so the date does not tell which checkpoint has pruned it. */
+  private boolean isPruningUnstored() {
+    return KeySpace.loadEngineRow(reader).getRetention().getPrunedBeforeDate()
+        < state.retention.getPrunedBeforeDate();
   }
 }

@@ -377,13 +377,13 @@ public final class Retention {
   }
 
   /**
-   * Adds the deletions that are due. They must follow the checkpoint's other changes. Dates and
-   * blocks from {@code limitSeconds} on are kept.
+   * Advances the pruned date, and adds the deletions of the blocks that are due. They must follow
+   * the outbox's changes. Dates and blocks from {@code limitSeconds} on are kept.
    */
   public void pruneRows(
       Checkpoint checkpoint, ExecutionRules rules, long timestamp, long limitSeconds) {
     if (pausedAtSequence == 0 && !acknowledgedSequences.isEmpty()) {
-      pruneDecisions(checkpoint, rules, limitSeconds);
+      advancePrunedDate(limitSeconds);
       pruneBlocks(checkpoint, limitSeconds);
       addMark(checkpoint.getSequence(), rules.recordsTimestampInMarks() ? timestamp : 0);
     }
@@ -413,21 +413,12 @@ public final class Retention {
         .build();
   }
 
-  private void pruneDecisions(Checkpoint checkpoint, ExecutionRules rules, long limitSeconds) {
+  private void advancePrunedDate(long limitSeconds) {
     long toDate = Math.min(findAcknowledgedDateFloor(), limitSeconds);
     for (UnsettledDates dates : unsettledDates.values()) {
       toDate = Math.min(toDate, dates.getFirstDate());
     }
-    if (toDate > prunedBeforeDate) {
-      for (KeySpace space : List.of(KeySpace.DECISION, KeySpace.RELEASE, KeySpace.APPLIED_COPY)) {
-        deleteRange(checkpoint, space.createKey(prunedBeforeDate), space.createKey(toDate));
-      }
-      if (rules.indexesDecisionNames()) {
-        KeySpace names = KeySpace.DECISION_NAME;
-        deleteRange(checkpoint, names.createKey(prunedBeforeDate), names.createKey(toDate));
-      }
-      prunedBeforeDate = toDate;
-    }
+    prunedBeforeDate = Math.max(prunedBeforeDate, toDate);
   }
 
   private void pruneBlocks(Checkpoint checkpoint, long limitSeconds) {

@@ -1,8 +1,11 @@
 package dev.fenceline.engine.state;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -10,9 +13,33 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Buffers writes of single rows, and serves reads of them until the store has their checkpoint. */
+/**
+ * Buffers writes and deletions, and serves reads until the store has their checkpoint. No read
+ * depends on which checkpoints are stored, provided that every change of the rows goes through it.
+ */
 public final class WriteBuffer {
-  private record Generation(long sequence, RowArrays rows) {}
+  private record KeyRange(byte[] fromKey, byte[] toKey) {
+    boolean containsKey(byte[] key) {
+      return Arrays.compareUnsigned(fromKey, key) <= 0 && Arrays.compareUnsigned(key, toKey) < 0;
+    }
+  }
+
+  /** The changes of one checkpoint, in which {@code deletedRanges} follow {@code rows}. */
+  private record Generation(long sequence, RowArrays rows, List<KeyRange> deletedRanges) {
+    byte @Nullable [] findValue(byte[] key, int hash) {
+      for (int index = 0; index < deletedRanges.size(); index++) {
+        if (deletedRanges.get(index).containsKey(key)) {
+          return DELETED;
+        }
+      }
+      return rows.getValue(key, hash);
+    }
+
+    void writeTo(Checkpoint.Writer writer) {
+      rows.writeRows(writer);
+      deletedRanges.forEach(range -> writer.deleteRange(range.fromKey(), range.toKey()));
+    }
+  }
 
   private static final byte[] DELETED = new byte[0];
   private static final int MAX_RECENT_COUNT = 24;
@@ -24,6 +51,7 @@ public final class WriteBuffer {
   /** The latest rows, which are often replaced. They move to {@code rows} together. */
   private final Map<RowKey, byte[]> recentRows = new LinkedHashMap<>();
 
+  private final List<KeyRange> deletedRanges = new ArrayList<>();
   private RowArrays rows = new RowArrays(null);
 
   public WriteBuffer(StateReader reader, long hashSeed) {
@@ -78,12 +106,19 @@ public final class WriteBuffer {
     putRow(key, DELETED);
   }
 
+  /** Deletes the rows that {@code [fromKey, toKey)} has at the next {@link #captureChanges}. */
+  public void deleteRangeAtCheckpoint(byte[] fromKey, byte[] toKey) {
+    deletedRanges.add(new KeyRange(fromKey, toKey));
+  }
+
   public void captureChanges(Checkpoint checkpoint) {
     moveRecentRows();
-    RowArrays captured = rows;
-    rows = new RowArrays(captured);
-    capturedGenerations.add(new Generation(checkpoint.getSequence(), captured));
-    checkpoint.addChange(captured::writeRows);
+    Generation captured =
+        new Generation(checkpoint.getSequence(), rows, List.copyOf(deletedRanges));
+    rows = new RowArrays(rows);
+    deletedRanges.clear();
+    capturedGenerations.add(captured);
+    checkpoint.addChange(captured::writeTo);
   }
 
   public void onCheckpointStored(long sequence) {
@@ -95,7 +130,7 @@ public final class WriteBuffer {
     byte[] value = rows.getValue(key.getBytes(), hash);
     for (Iterator<Generation> newestFirst = capturedGenerations.descendingIterator();
         value == null && newestFirst.hasNext(); ) {
-      value = newestFirst.next().rows().getValue(key.getBytes(), hash);
+      value = newestFirst.next().findValue(key.getBytes(), hash);
     }
     return value;
   }

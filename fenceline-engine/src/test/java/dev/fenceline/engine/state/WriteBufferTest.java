@@ -2,6 +2,7 @@ package dev.fenceline.engine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.engine.MemoryStateReader;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class WriteBufferTest {
@@ -76,6 +78,30 @@ final class WriteBufferTest {
     checkpoints.forEach(checkpoint -> storeCheckpoint(buffer, checkpoint));
     assertThat(store.rows).hasSameSizeAs(expected);
     expected.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
+  }
+
+  @Test
+  void hidesADeletedRangeWhetherOrNotItsCheckpointIsStored() {
+    MemoryStateReader reader = new MemoryStateReader();
+    WriteBuffer buffer = new WriteBuffer(reader, 7);
+    reader.put(createKey(1), createKey(1));
+    reader.put(createKey(5), createKey(5));
+    buffer.putRow(new RowKey(createKey(2)), createKey(2));
+    buffer.deleteRangeAtCheckpoint(createKey(1), createKey(5));
+    buffer.putRow(new RowKey(createKey(3)), createKey(3));
+    Checkpoint checkpoint = new Checkpoint(1);
+    buffer.captureChanges(checkpoint);
+    buffer.putRow(new RowKey(createKey(4)), createKey(4));
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(IntStream.rangeClosed(1, 5))
+          .filteredOn(index -> buffer.getRow(new RowKey(createKey(index))) != null)
+          .containsExactly(4, 5);
+      assertThat(buffer.readPage(createKey(0), createKey(9), 2).values())
+          .containsExactly(createKey(4), createKey(5));
+      checkpoint.writeTo(reader);
+      buffer.onCheckpointStored(1);
+    }
   }
 
   @Test
