@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.fenceline</groupId>
   <artifactId>fenceline-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Fenceline</name>
   <description>A Byzantine fault-tolerant commit service for speculative plan branches.</description>

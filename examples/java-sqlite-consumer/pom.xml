@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.fenceline.examples</groupId>
   <artifactId>sqlite-consumer</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -18,7 +18,7 @@
     <dependency>
       <groupId>dev.fenceline</groupId>
       <artifactId>fenceline-client</artifactId>
-      <version>0.3.0</version>
+      <version>0.4.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -25,7 +25,9 @@ RESTART_STEPS = ((0, 6), (5, 4), (3, 2), (1,))
 SHARD = "consumer-0"
 GATEWAY = "coordinator-0"
 TIMEOUT_SECONDS = 300
-FINALIZE = "cluster finalize-upgrade --version 4"
+OLD_VERSION = 4
+NEW_VERSION = 5
+FINALIZE = f"cluster finalize-upgrade --version {NEW_VERSION}"
 
 
 def list_replicas(indexes: tuple[int, ...]) -> list[str]:
@@ -159,14 +161,14 @@ def restart_replicas(cluster: Cluster, launcher: str, killed_group: int) -> None
 def finalize_upgrade(cluster: Cluster) -> None:
     cluster.expect_failure(cluster.new, FINALIZE, f"{GATEWAY} runs an earlier release")
     cluster.restart_members(cluster.new, [GATEWAY])
-    assert cluster.read_gateway_version() == 3
+    assert cluster.read_gateway_version() == OLD_VERSION
     assert FINALIZE in cluster.run_command(cluster.new, "cluster status")
     with cluster.kill_leader(1) as leader:
         cluster.expect_failure(cluster.new, FINALIZE, f"{leader} does not answer")
         cluster.run_command(cluster.new, f"{FINALIZE} --ignore-member {leader}")
     status = json.loads(cluster.run_command(cluster.new, "cluster upgrade-status --json"))
-    assert (status["protocol_version"], status["blocking_members"]) == (4, []), status
-    assert cluster.read_gateway_version() == 4
+    assert (status["protocol_version"], status["blocking_members"]) == (NEW_VERSION, []), status
+    assert cluster.read_gateway_version() == NEW_VERSION
 
 
 def check_old_binary_stops(cluster: Cluster) -> None:
@@ -175,7 +177,7 @@ def check_old_binary_stops(cluster: Cluster) -> None:
     cluster.run_command(cluster.new, "cluster stop")
     cluster.expect_failure(cluster.old, command, "protocol_version")
     command += " --data-root cluster/data"
-    cluster.expect_failure(cluster.old, command, "version=2 is not supported", "original")
+    cluster.expect_failure(cluster.old, command, "version=3 is not supported", "original")
     (cluster.root / "cluster/data/membership.json").unlink()
     cluster.expect_failure(cluster.old, command, "format_version", "original")
 

@@ -320,7 +320,9 @@ class ResourceScanTest {
     cluster.commitEffects(postLine(ACCOUNT, 1));
 
     assertRefusal(
-        ErrorCode.UPGRADE_PENDING, "version 4", () -> createBarrier(0, createQuery(0, "T01/")));
+        ErrorCode.UPGRADE_PENDING,
+        "protocol_version=4",
+        () -> createBarrier(0, createQuery(0, "T01/")));
   }
 
   private TestGroup getGroup(int group) {

@@ -1,16 +1,21 @@
 package dev.fenceline.protocol;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * The version of a cluster's frames, rules and files. The membership log holds it, and only the
- * operator raises it. A release runs its own version and the previous one. See docs/upgrades.md.
+ * operator raises it. A release runs every version up to its own. See docs/upgrades.md.
  */
 public enum ProtocolVersion {
   /** The version of release 0.2.0. Files of earlier releases count as this version too. */
   V3(RulesVersion.V3),
-  V4(RulesVersion.V4);
+  /** The version of release 0.3.0. */
+  V4(RulesVersion.V4),
+  V5(RulesVersion.V5);
 
   /** The version of a new cluster, and the highest that this release supports. */
-  public static final ProtocolVersion LATEST = V4;
+  public static final ProtocolVersion LATEST = V5;
 
   private final RulesVersion rules;
 
@@ -32,6 +37,21 @@ public enum ProtocolVersion {
 
   public int getNumber() {
     return rules.getCode();
+  }
+
+  /** Lists the versions after this one through {@code target}. Each takes one change. */
+  public List<ProtocolVersion> listUpgradesTo(ProtocolVersion target) {
+    return Stream.of(values())
+        .filter(version -> !isAtLeast(version) && target.isAtLeast(version))
+        .toList();
+  }
+
+  /**
+   * Returns the format of a data directory and of a file of learned changes. Each version has its
+   * own, so that an earlier release refuses the files instead of ignoring the switch.
+   */
+  public int getFileFormat() {
+    return getNumber() - V3.getNumber() + 1;
   }
 
   public RulesVersion getRules() {
@@ -85,7 +105,7 @@ public enum ProtocolVersion {
   /** Returns the message of {@code UPGRADE_PENDING} for a feature that needs this version. */
   public String describeRequirement(String feature) {
     return "%s needs protocol_version=%d. Once every member runs this release, run `fenceline cluster finalize-upgrade --version %d`"
-        .formatted(feature, getNumber(), getNumber());
+        .formatted(feature, getNumber(), LATEST.getNumber());
   }
 
   /** Returns whether a replica that supports this version knows {@code include_peer_versions}. */

@@ -9,10 +9,11 @@ public enum RulesVersion {
   V1(0),
   V2(2),
   V3(3),
-  V4(4);
+  V4(4),
+  V5(5);
 
   /** The rules of {@link ProtocolVersion#LATEST}. */
-  public static final RulesVersion CURRENT = V4;
+  public static final RulesVersion CURRENT = V5;
 
   /** The version that every new block names. A group derives a later one from its state. */
   public static final RulesVersion NAMED_IN_BLOCKS = V3;

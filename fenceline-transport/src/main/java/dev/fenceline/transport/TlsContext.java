@@ -14,7 +14,10 @@ import io.netty.handler.ssl.SslProvider;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -27,8 +30,12 @@ final class TlsContext {
   private static final String PROTOCOL = "TLSv1.3";
   private static final String SUBJECT_PREFIX = "CN=";
 
-  /** An ALPN name. Release 0.2.0 ignores it, and announces none. */
-  private static final String VERSION_4_NAME = "fenceline/4";
+  /** The ALPN names, highest version first. Release 0.2.0 ignores them, and announces none. */
+  private static final List<String> VERSION_NAMES =
+      ProtocolVersion.V3.listUpgradesTo(ProtocolVersion.LATEST).stream()
+          .sorted(Comparator.reverseOrder())
+          .map(TlsContext::formatVersionName)
+          .toList();
 
   private record Contexts(X509Certificate certificate, SslContext client, SslContext server) {}
 
@@ -63,9 +70,14 @@ final class TlsContext {
 
   /** Returns the highest version that both sides of a completed handshake support. */
   static ProtocolVersion getSupportedVersion(SslHandler handler) {
-    return VERSION_4_NAME.equals(handler.applicationProtocol())
-        ? ProtocolVersion.V4
-        : ProtocolVersion.V3;
+    return Stream.of(ProtocolVersion.values())
+        .filter(version -> formatVersionName(version).equals(handler.applicationProtocol()))
+        .findFirst()
+        .orElse(ProtocolVersion.V3);
+  }
+
+  private static String formatVersionName(ProtocolVersion version) {
+    return "fenceline/" + version.getNumber();
   }
 
   /** Call it after the handshake. */
@@ -112,7 +124,7 @@ final class TlsContext {
                   ApplicationProtocolConfig.Protocol.ALPN,
                   ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
                   ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                  VERSION_4_NAME))
+                  VERSION_NAMES))
           // The store exists only in memory. PKCS12 would run PBKDF2 on each access to the key.
           .keyStoreType("JKS")
           .trustManager(authority)

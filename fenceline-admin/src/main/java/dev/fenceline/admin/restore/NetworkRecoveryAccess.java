@@ -22,7 +22,6 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MembershipChanges;
-import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.restore.Restores;
@@ -42,7 +41,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -138,17 +136,16 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
 
   @Override
   public void finalizeUpgrade() throws IOException {
-    Predicate<MembershipLog> isPending =
-        log -> !log.getProtocolVersion().isAtLeast(ProtocolVersion.V4);
-    if (isPending.test(verifier.getConfig().log())) {
-      MemberVersions.readVersions(directory).checkRunningMembers(ProtocolVersion.V4);
+    for (ProtocolVersion version :
+        verifier.getConfig().getProtocolVersion().listUpgradesTo(ProtocolVersion.LATEST)) {
+      MemberVersions.readVersions(directory).checkRunningMembers(ProtocolVersion.LATEST);
       ChangePublisher.adoptChanges(
           clientNode,
           ChangePublisher.publishChange(
               directory,
               restoredGroup,
-              MembershipChanges.createVersionChange(ProtocolVersion.V4),
-              isPending,
+              MembershipChanges.createVersionChange(version),
+              log -> !log.getProtocolVersion().isAtLeast(version),
               timeout));
     }
   }

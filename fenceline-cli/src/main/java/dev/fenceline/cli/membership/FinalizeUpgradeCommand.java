@@ -37,19 +37,22 @@ public final class FinalizeUpgradeCommand extends ChangeCommand {
 
   @Override
   void publishChanges(OperatorSession session) throws IOException {
-    ProtocolVersion target = ProtocolVersion.LATEST;
     checkUsage(
-        versionNumber == target.getNumber(),
-        "--version=%d; this release switches only to version %d"
-            .formatted(versionNumber, target.getNumber()));
+        versionNumber > ProtocolVersion.V3.getNumber()
+            && versionNumber <= ProtocolVersion.LATEST.getNumber(),
+        "--version=%d; this release switches to versions %d to %d"
+            .formatted(
+                versionNumber, ProtocolVersion.V4.getNumber(), ProtocolVersion.LATEST.getNumber()));
+    ProtocolVersion target = ProtocolVersion.fromNumber(versionNumber);
     for (String name : ignoredNames) {
       Principal member = Principal.parseName(name);
       checkUsage(
           member != null && session.getConfig().members().containsKey(member),
           "--ignore-member " + Names.quote(name) + " is not a member");
     }
-    if (session.getConfig().getProtocolVersion() == target) {
-      printLine("The cluster already has protocol version " + versionNumber + ".");
+    ProtocolVersion current = session.getConfig().getProtocolVersion();
+    if (current.isAtLeast(target)) {
+      printLine("The cluster already has protocol version " + current.getNumber() + ".");
       return;
     }
     MemberVersions members = MemberVersions.readVersions(session.getDirectory());
@@ -70,6 +73,8 @@ public final class FinalizeUpgradeCommand extends ChangeCommand {
               .formatted(String.join(", ", obstacles)));
     }
     members.checkQuorums(target);
-    session.publishChange(MembershipChanges.createVersionChange(target), null);
+    for (ProtocolVersion version : current.listUpgradesTo(target)) {
+      session.publishChange(MembershipChanges.createVersionChange(version), null);
+    }
   }
 }

@@ -291,10 +291,10 @@ class EngineCluster implements RecoveryAccess {
 
   @Override
   public void finalizeUpgrade() throws IOException {
-    if (!getLog().getProtocolVersion().isAtLeast(ProtocolVersion.V4)) {
+    for (ProtocolVersion version :
+        getLog().getProtocolVersion().listUpgradesTo(ProtocolVersion.LATEST)) {
       publishChange(
-          MembershipChanges.createVersionChange(ProtocolVersion.V4),
-          getLog().getRecoveryGeneration());
+          MembershipChanges.createVersionChange(version), getLog().getRecoveryGeneration());
     }
   }
 

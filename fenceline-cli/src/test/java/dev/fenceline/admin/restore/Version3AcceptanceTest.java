@@ -44,7 +44,7 @@ class Version3AcceptanceTest extends RecoveryTestBase {
 
     assertThat(cluster.groups)
         .map(group -> group.engine.getRulesVersion())
-        .containsOnly(RulesVersion.V4);
+        .containsOnly(RulesVersion.CURRENT);
     List.of(completed, imported, remote).forEach(this::assertKeepsWinner);
     assertThat(repairParts(saveHistory(completed, imported, remote)))
         .containsExactly(PartStatus.State.NO_REPAIR, PartStatus.State.NO_REPAIR);

@@ -50,10 +50,10 @@ abstract class ReleasedDataTestBase {
   }
 
   void finalizeUpgrade() {
-    assertThat(runOnCluster("cluster", "finalize-upgrade", "--version=4").getOutput())
-        .contains("switch to protocol version 4");
+    assertThat(runOnCluster("cluster", "finalize-upgrade", "--version=5").getOutput())
+        .contains("switch to protocol version 5");
     try (FencelineClient client = openClient()) {
-      assertThat(client.getProtocolVersion()).isEqualTo(4);
+      assertThat(client.getProtocolVersion()).isEqualTo(5);
     }
   }
 

@@ -63,13 +63,13 @@ public final class ExecutionRules {
   }
 
   /**
-   * Returns whether {@code batch} has a field of version 4 although the group has yet to switch.
+   * Returns whether {@code batch} has a field of a version to which the group has yet to switch.
    * Its sender and the replicas learn of a {@code VersionChange} before the group orders it.
    */
   public boolean isPremature(ParsedBatch batch) {
     return version.isAtLeast(V3)
-        && !version.isAtLeast(V4)
-        && batch.needsLaterVersion(ProtocolVersion.V3);
+        && version != RulesVersion.CURRENT
+        && batch.needsLaterVersion(ProtocolVersion.fromNumber(version.getCode()));
   }
 
   public int getFormatVersion() {
@@ -82,6 +82,7 @@ public final class ExecutionRules {
       case V2 -> 4;
       case V3 -> 5;
       case V4 -> 6;
+      case V5 -> 7;
     };
   }
 

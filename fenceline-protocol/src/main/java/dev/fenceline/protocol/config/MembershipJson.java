@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,9 +21,6 @@ import java.util.TreeMap;
  * The JSON form of a membership log, in the cluster file and in a host's file of learned changes.
  */
 final class MembershipJson {
-  /** Version 2 has a {@code VersionChange}, which release 0.2.0 would load and ignore. */
-  private static final int LEARNED_FILE_VERSION = 2;
-
   private MembershipJson() {}
 
   /** Returns the field {@code changes}, with one line for each. */
@@ -56,12 +56,16 @@ final class MembershipJson {
   static String formatLearnedFile(ByteString clusterId, LearnedChanges learned) {
     ObjectNode entries = JsonNodeFactory.instance.objectNode();
     learned.fileEntries().forEach(entries::put);
-    boolean hasVersionChange =
+    ProtocolVersion version =
         learned.changes().stream()
-            .anyMatch(change -> MembershipLog.parseChange(change).hasVersion());
+            .map(MembershipLog::parseChange)
+            .filter(MembershipChange::hasVersion)
+            .map(change -> ProtocolVersion.fromNumber(change.getVersion().getProtocolVersion()))
+            .max(Comparator.naturalOrder())
+            .orElse(ProtocolVersion.V3);
     return "{\n  \"version\": %d,\n  \"cluster_id\": \"%s\",\n  %s,\n  \"file_entries\": %s\n}\n"
         .formatted(
-            hasVersionChange ? LEARNED_FILE_VERSION : 1,
+            version.getFileFormat(),
             Digests.formatHex(clusterId),
             formatChanges(learned.changes()),
             entries);
@@ -71,7 +75,7 @@ final class MembershipJson {
   static LearnedChanges readLearnedFile(Path file, ByteString clusterId) {
     try {
       ConfigNode root = ConfigNode.parseFile(file);
-      ClusterFileReader.checkVersion(root, LEARNED_FILE_VERSION);
+      ClusterFileReader.checkVersion(root, ProtocolVersion.LATEST.getFileFormat());
       root.checkKeys("version", "cluster_id", "changes", "file_entries");
       if (!root.getField("cluster_id")
           .getHex(ClusterFileReader.CLUSTER_ID_BYTES)

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Properties;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A replica's data directory, locked for one process. docs/storage.md describes its layout. */
 public final class DataDirectory implements AutoCloseable {
@@ -27,10 +28,7 @@ public final class DataDirectory implements AutoCloseable {
   public static final String STATE_DIRECTORY = "state";
   public static final String STAGING_DIRECTORY = "staging";
 
-  private static final String FORMAT_VERSION = "1";
-
-  /** The same layout under protocol version 4. It keeps release 0.2.0 from opening the data. */
-  private static final String FINALIZED_FORMAT_VERSION = "2";
+  private static final int FIRST_FORMAT_VERSION = ProtocolVersion.V3.getFileFormat();
 
   static final String IDENTITY_FILE = "identity";
   static final String LOCK_FILE = "lock";
@@ -42,7 +40,7 @@ public final class DataDirectory implements AutoCloseable {
   private final Principal replica;
   private final FileChannel lockChannel;
   private boolean isNew;
-  private String formatVersion = FORMAT_VERSION;
+  private int formatVersion = FIRST_FORMAT_VERSION;
 
   private DataDirectory(
       Path path, ByteString clusterId, Principal replica, FileChannel lockChannel) {
@@ -63,7 +61,7 @@ public final class DataDirectory implements AutoCloseable {
     if (hasData(path)) {
       throw new IOException("cannot format data directory " + path + ": it is not empty");
     }
-    writeIdentity(path, FORMAT_VERSION, clusterId, replica, true);
+    writeIdentity(path, FIRST_FORMAT_VERSION, clusterId, replica, true);
   }
 
   /**
@@ -113,9 +111,9 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Call it before anything of {@code version} is stored, so that earlier releases refuse it. */
   public synchronized void recordProtocolVersion(ProtocolVersion version) throws IOException {
-    if (version.isRecorded() && !formatVersion.equals(FINALIZED_FORMAT_VERSION)) {
-      writeIdentity(path, FINALIZED_FORMAT_VERSION, clusterId, replica, isNew);
-      formatVersion = FINALIZED_FORMAT_VERSION;
+    if (version.getFileFormat() > formatVersion) {
+      writeIdentity(path, version.getFileFormat(), clusterId, replica, isNew);
+      formatVersion = version.getFileFormat();
     }
   }
 
@@ -152,7 +150,7 @@ public final class DataDirectory implements AutoCloseable {
     if (DurableFiles.isPresent(path.resolve(IDENTITY_FILE))) {
       Properties identity = checkIdentity(path, clusterId, replica);
       isNew = "true".equals(identity.getProperty("is_new"));
-      formatVersion = identity.getProperty("format_version", FORMAT_VERSION);
+      formatVersion = Integer.parseInt(identity.getProperty("format_version"));
     } else if (hasData(path)) {
       throw createError(path, "has files but no identity file; empty it to rebuild it from peers");
     } else {
@@ -166,8 +164,14 @@ public final class DataDirectory implements AutoCloseable {
     String text = Files.readString(path.resolve(IDENTITY_FILE), StandardCharsets.ISO_8859_1);
     Properties identity = new Properties();
     identity.load(new StringReader(text.replace('\\', '?')));
-    if (!FINALIZED_FORMAT_VERSION.equals(identity.getProperty("format_version"))) {
-      checkField(path, identity, "format_version", FORMAT_VERSION);
+    if (Stream.of(ProtocolVersion.values())
+        .map(version -> Integer.toString(version.getFileFormat()))
+        .noneMatch(format -> format.equals(identity.getProperty("format_version")))) {
+      checkField(
+          path,
+          identity,
+          "format_version",
+          Integer.toString(ProtocolVersion.LATEST.getFileFormat()));
     }
     checkField(path, identity, "cluster_id", Digests.formatHex(clusterId));
     checkField(path, identity, "replica", replica.toString());
@@ -195,7 +199,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private static void writeIdentity(
-      Path path, String formatVersion, ByteString clusterId, Principal replica, boolean isNew)
+      Path path, int formatVersion, ByteString clusterId, Principal replica, boolean isNew)
       throws IOException {
     String content =
         "format_version=%s\ncluster_id=%s\nreplica=%s\nis_new=%s\n"

@@ -57,7 +57,7 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> DataDirectory.open(path, ByteString.copyFromUtf8("x"), REPLICA))
         .hasMessageContaining("cluster_id");
     Path identity = path.resolve("identity");
-    Files.writeString(identity, Files.readString(identity).replace("version=1", "version=3"));
+    Files.writeString(identity, Files.readString(identity).replace("version=1", "version=4"));
     assertThatThrownBy(() -> openDirectory(path)).hasMessageContaining("format_version");
   }
 

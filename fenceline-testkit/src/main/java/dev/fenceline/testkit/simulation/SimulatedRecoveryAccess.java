@@ -170,8 +170,9 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
 
   @Override
   public void finalizeUpgrade() {
-    if (verifier.getConfig().getProtocolVersion() != ProtocolVersion.LATEST) {
-      membership.submitChange(MembershipChanges.createVersionChange(ProtocolVersion.LATEST));
+    for (ProtocolVersion version :
+        verifier.getConfig().getProtocolVersion().listUpgradesTo(ProtocolVersion.LATEST)) {
+      membership.submitChange(MembershipChanges.createVersionChange(version));
       fetchMembership();
       countStep();
     }

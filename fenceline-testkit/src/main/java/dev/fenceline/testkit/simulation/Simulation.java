@@ -67,11 +67,12 @@ public final class Simulation {
     replacesKeys = seed % 7 == 6;
     // So is 11.
     switchesVersion = seed % 11 >= 9 && zoneMovePlan == null;
+    ProtocolVersion earlierVersion = seed % 11 == 9 ? ProtocolVersion.V3 : ProtocolVersion.V4;
     ClusterPlan plan =
         (zoneMovePlan == null
                 ? PlanGenerator.drawPlan(sampler, profile)
                 : ZoneMoveOperator.drawPlan(sampler, profile))
-            .withInitialVersion(switchesVersion ? ProtocolVersion.V3 : ProtocolVersion.LATEST);
+            .withInitialVersion(switchesVersion ? earlierVersion : ProtocolVersion.LATEST);
     int executorCount = hasExecutors(seed) ? ExecutorWorkload.INSTANCE_COUNT : 0;
     cluster = new SimulatedCluster(plan, random.nextLong(), traceOutput, executorCount);
     cluster.getTrace().recordEvent(() -> profile + " " + plan);
@@ -148,12 +149,18 @@ public final class Simulation {
           () -> cluster.getQueue().getNowNanos() < durationNanos);
     }
     if (switchesVersion) {
-      cluster
-          .getQueue()
-          .schedule(
-              durationNanos / 1000 * sampler.drawIndex(1000),
-              () ->
-                  operator.submitChange(MembershipChanges.createVersionChange(ProtocolVersion.V4)));
+      int permille = sampler.drawIndex(1000);
+      long delayNanos = durationNanos / 1000 * permille;
+      for (ProtocolVersion version :
+          cluster.getPlan().initialVersion().listUpgradesTo(ProtocolVersion.LATEST)) {
+        cluster
+            .getQueue()
+            .schedule(
+                delayNanos,
+                () -> operator.submitChange(MembershipChanges.createVersionChange(version)));
+        // Half of the seeds sign both changes at once, as one `finalize-upgrade` does.
+        delayNanos += permille % 2 == 1 ? 1 : (durationNanos - delayNanos) / 2;
+      }
     }
   }
 
