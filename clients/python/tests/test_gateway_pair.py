@@ -123,7 +123,10 @@ class GatewayPair:
         return url
 
     def start_stub(self, name: str, delay_seconds: float) -> int:
-        """Returns the port of a server that echoes its name and each path, /v1 after a delay."""
+        """Returns the port of a server that echoes its name and each path, /v1 after a delay.
+
+        It reads each POST, and closes the connection without a response.
+        """
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
@@ -135,6 +138,9 @@ class GatewayPair:
                     self.send_header("Content-Length", str(len(body)))
                     self.end_headers()
                     self.wfile.write(body)
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
 
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(self.directory / "gateway.crt", self.directory / "gateway.key")
@@ -243,6 +249,33 @@ class GatewayPairTest(unittest.TestCase):
                 lambda path: self.pair.send_get(url + path, "none").text, [long_wait, short_wait]
             )
         self.assertEqual(list(bodies), [f"first {long_wait}", f"second {short_wait}"])
+
+    def test_answers_a_repeated_request_with_a_recorded_outcome_or_as_unknown(self) -> None:
+        def send_post(route: str, access: str = "write", **fields: object) -> requests.Response:
+            """The first upstream may have run the request, and the second is a gateway."""
+            url = self.pair.start_proxy([self.pair.start_stub("first", 0), self.pair.ports[1]])
+            return requests.post(
+                f"{url}/v1/decisions/{route}",
+                data=json.dumps({"home": decision.home, "name": decision.name, **fields}),
+                headers={"Authorization": f"Bearer {self.pair.tokens[access]}"},
+                verify=self.pair.ca_file,
+                timeout=60,
+            )
+
+        decision = create_decision()
+        branches = [
+            {"effects": [{"op": "post_ledger_line", "resource": self.account, "amount": 1}]}
+        ]
+        for response, field, cause in (
+            (send_post("commit", branch_ids=["0" * 64]), "outcome", "NOT_LAUNCHED"),
+            (send_post("abort", "read"), "outcome", "PERMISSION_DENIED"),
+            (send_post("compensate"), "status", "NOT_COMMITTED"),
+        ):
+            self.assertEqual((response.status_code, response.json()[field]), (504, "UNKNOWN"))
+            self.assertIn(cause, response.text)
+        self.assertEqual(send_post("launch", branches=[]).status_code, 400)
+        self.assertEqual(send_post("commit", branches=branches).json()["outcome"], "COMMITTED")
+        self.assertEqual(send_post("compensate").json()["status"], "REVERSED")
 
     def test_limits_each_token_to_its_access(self) -> None:
         self.client.commit(create_decision(), [self.branch])

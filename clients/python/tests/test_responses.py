@@ -4,10 +4,12 @@ import json
 import os
 import pickle
 import socket
+import tempfile
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from unittest import mock
 
 from fenceline import (
@@ -24,6 +26,7 @@ from fenceline import (
 )
 
 DECISION = DecisionId("T01/quay", "call")
+DECISION_JSON = {"home": DECISION.home, "name": DECISION.name, "date": 86_400}
 BRANCHES = [[PostLedgerLine("T01/quay/account", 1)]]
 TLS_HANDSHAKE_RECORD = b"\x16\x03"
 STREAM_HEAD = "HTTP/1.0 200 OK\r\nContent-Type: text/event-stream\r\n\r\n"
@@ -35,6 +38,11 @@ def format_response(status: int, body: object) -> str:
 
 def format_problem(status: int, code: str) -> str:
     return format_response(status, {"code": code, "detail": "", "retryable": status in (429, 503)})
+
+
+def format_compensation(status: str, outcome: object) -> str:
+    effects: dict[str, object] = {"reversing_effects": [], "irreversible_commands": []}
+    return format_response(200, effects | {"status": status, "compensation": outcome})
 
 
 def format_event(event_type: str, cursor: str, **data: object) -> str:
@@ -53,7 +61,7 @@ def format_page(
     return format_response(200, page | {"resources": resources})
 
 
-COMMITTED = format_response(200, {"outcome": "COMMITTED", "decision": {"home": "h", "name": "n"}})
+COMMITTED = format_response(200, {"outcome": "COMMITTED", "decision": DECISION_JSON})
 
 
 class ResponseTest(unittest.TestCase):
@@ -127,10 +135,64 @@ class ResponseTest(unittest.TestCase):
         self.assertEqual(len(self.targets), 1)
 
     def test_uses_the_forward_proxy_of_the_environment(self) -> None:
-        proxy, gateway = self.start_server(COMMITTED), self.create_closed_gateway()
+        proxy, gateway = self.start_server(COMMITTED), Gateway("http://gateway.invalid", "secret")
         with mock.patch.dict(os.environ, {"http_proxy": proxy.url}, clear=True):
             self.create_client(gateway).commit(DECISION, BRANCHES)
         self.assertEqual(self.targets, [f"{gateway.url}/v1/decisions/commit"])
+
+    def test_sends_no_token_of_a_loopback_gateway_to_a_proxy(self) -> None:
+        proxy = self.start_server(COMMITTED)
+        proxy_targets = self.targets
+        url = self.start_server(COMMITTED).url
+        for variable in ("http_proxy", "ALL_PROXY"):
+            for host in ("127.0.0.1", "127.1", "LOCALHOST"):
+                with mock.patch.dict(os.environ, {variable: proxy.url}, clear=True):
+                    gateway = Gateway(url.replace("127.0.0.1", host), "secret")
+                    self.create_client(gateway).commit(DECISION, BRANCHES)
+        self.assertEqual((proxy_targets, len(self.targets)), ([], 6))
+
+    def test_reads_a_token_file_with_a_byte_order_mark_and_names_an_invalid_one(self) -> None:
+        path = Path(self.enterContext(tempfile.TemporaryDirectory())) / "planner.token"
+        path.write_bytes("secret\r\n".encode("utf-8-sig"))
+        self.assertEqual(Gateway.from_token_file("http://127.0.0.1:1", path).token, "secret")
+        for content, cause in (("secret".encode("utf-16"), "is UTF-16"), (b"\xe9", "must consist")):
+            path.write_bytes(content)
+            with self.assertRaisesRegex(ValueError, f"planner.token {cause}"):
+                Gateway.from_token_file("http://127.0.0.1:1", path)
+
+    def test_refuses_a_response_that_names_another_decision(self) -> None:
+        decision = DecisionId(DECISION.home, DECISION.name, 86_400)
+        for difference in ({"home": "T01/other"}, {"name": "other"}, {"date": 0}):
+            outcome = {"outcome": "COMMITTED", "decision": DECISION_JSON | difference}
+            client = self.create_client(
+                self.start_server(
+                    format_response(200, outcome),
+                    format_response(
+                        409, outcome | {"code": "OTHER_BRANCH_COMMITTED", "detail": ""}
+                    ),
+                    format_compensation("REVERSED", outcome),
+                    format_response(200, outcome),
+                )
+            )
+            for _ in range(2):
+                with self.assertRaisesRegex(OutcomeUnknownError, "answered a request for"):
+                    client.commit(decision, BRANCHES)
+            with self.assertRaisesRegex(OutcomeUnknownError, "answered a request for"):
+                client.compensate(decision)
+            with self.assertRaisesRegex(FencelineError, "BAD_RESPONSE"):
+                client.look_up_decision(decision)
+
+    def test_reports_an_unrecorded_compensation_after_a_lost_response_as_unknown(self) -> None:
+        for status in ("INFEASIBLE", "NOT_COMMITTED", "NOTHING_TO_REVERSE"):
+            client = self.create_client(self.start_server("", format_compensation(status, None)))
+            with self.assertRaisesRegex(OutcomeUnknownError, f"then {status}"):
+                client.compensate(DECISION)
+            self.assertEqual(client.compensate(DECISION).status, status)
+
+    def test_returns_a_recorded_compensation_after_a_lost_response(self) -> None:
+        outcome = {"outcome": "COMMITTED", "decision": DECISION_JSON | {"is_compensation": True}}
+        gateway = self.start_server("", format_compensation("REVERSED", outcome))
+        self.assertEqual(self.create_client(gateway).compensate(DECISION).status, "REVERSED")
 
     def test_keeps_the_path_prefix(self) -> None:
         gateway = Gateway(self.start_server(COMMITTED).url + "/fenceline/", "secret")

@@ -1,11 +1,14 @@
 """Sends requests to a set of gateways, with retries and failover."""
 
+import codecs
+import ipaddress
+import os
 import random
+import socket
 import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from os import PathLike
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import urlsplit
@@ -25,6 +28,7 @@ MAX_RETRY_DELAY_SECONDS = 2.0
 MAX_CONNECT_SECONDS = 3.0
 MAX_IDLE_CONNECTIONS = 32
 RETRYABLE_PROXY_STATUSES = frozenset({408, 429, 500, 502, 503, 504})
+LOOPBACK_NAMES = frozenset({"localhost", "localhost.localdomain", "ip6-localhost", "ip6-loopback"})
 GATEWAY_SPECIFIC_CODES = frozenset({"TLS_FAILED", "UNAUTHENTICATED", "BAD_RESPONSE"})
 
 
@@ -39,12 +43,17 @@ class Gateway:
         parts = urlsplit(self.url)
         if parts.scheme not in ("http", "https") or not parts.hostname:
             raise ValueError(f"url={self.url!r} must start with http:// or https:// and a host")
-        if not self.token or not all("!" <= character <= "~" for character in self.token):
-            raise ValueError("token must consist of visible ASCII characters")
+        _check_token(self.token, "token")
 
     @classmethod
-    def from_token_file(cls, url: str, token_file: str | PathLike[str]) -> Self:
-        return cls(url, Path(token_file).read_text().strip())
+    def from_token_file(cls, url: str, token_file: str | os.PathLike[str]) -> Self:
+        """The file is UTF-8, with or without a byte order mark."""
+        content = Path(token_file).read_bytes()
+        if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+            raise ValueError(f"{token_file} is UTF-16; save it as UTF-8")
+        token = content.decode("utf-8-sig", errors="replace").strip()
+        _check_token(token, f"the token in {token_file}")
+        return cls(url, token)
 
 
 class InconclusiveError(FencelineError):
@@ -60,10 +69,15 @@ class Attempt:
     timeout_seconds: float
 
     def get_json(self, path: str, query: Mapping[str, str | int | None]) -> JsonObject:
-        return _parse_body(self.send_request("GET", path, query=query))
+        return self._check_decision(query, _parse_body(self.send_request("GET", path, query=query)))
 
     def post_json(self, path: str, body: JsonObject) -> JsonObject:
-        return _parse_body(self.send_request("POST", path, body=msgspec.json.encode(body)))
+        try:
+            response = self.send_request("POST", path, body=msgspec.json.encode(body))
+        except OtherBranchCommittedError as error:
+            self._check_decision(body, msgspec.to_builtins(error.winner))
+            raise
+        return self._check_decision(body, _parse_body(response))
 
     def send_request(
         self,
@@ -76,7 +90,7 @@ class Attempt:
     ) -> requests.Response:
         """Returns a response with status 200, and raises FencelineError for any other."""
         try:
-            response = self.transport.session.request(
+            response = self.transport.get_session().request(
                 method,
                 self.gateway.url.rstrip("/") + path,
                 params=query,
@@ -86,6 +100,7 @@ class Attempt:
                 auth=self._add_token,
                 timeout=(min(self.timeout_seconds, MAX_CONNECT_SECONDS), self.timeout_seconds),
                 allow_redirects=False,
+                proxies=_get_proxy_overrides(self.gateway),
                 stream=is_stream,
                 verify=self.transport.ca_file or True,
                 cert=self.transport.client_certificate,
@@ -94,6 +109,17 @@ class Attempt:
                 raise _create_response_error(response)
         except requests.RequestException as error:
             raise _create_connection_error(self.gateway, error) from error
+        return response
+
+    def _check_decision(self, request: Mapping[str, object], response: JsonObject) -> JsonObject:
+        """Returns response, unless it names another decision than request."""
+        decision = (response.get("compensation") or response).get("decision")
+        expected = {key: request[key] for key in ("home", "name", "date") if key in request}
+        if decision is not None and any(decision[key] != expected[key] for key in expected):
+            # The connection may be one response behind.
+            self.transport.close_connections()
+            detail = f"{self.gateway.url} answered a request for {expected} with {decision=}"
+            raise InconclusiveError("BAD_RESPONSE", detail)
         return response
 
     def _add_token(self, request: requests.PreparedRequest) -> requests.PreparedRequest:
@@ -121,25 +147,39 @@ class Transport:
             )
         self.ca_file = ca_file
         self.client_certificate = client_certificate
-        self.session = requests.Session()
-        for scheme in ("http://", "https://"):
-            adapter = requests.adapters.HTTPAdapter(pool_maxsize=MAX_IDLE_CONNECTIONS)
-            self.session.mount(scheme, adapter)
+        # A child never finalizes an inherited session, whose locks a thread may have held at fork.
+        self._sessions_by_process_id: dict[int, requests.Session] = {}
         self._gateways = list(gateways)
         self._current_index = 0
         self._timeout_seconds = timeout_seconds
         self._attempt_timeout_seconds = attempt_timeout_seconds
 
+    def get_session(self) -> requests.Session:
+        """Each process has its own, since a shared socket delivers a response to any reader."""
+        if session := self._sessions_by_process_id.get(os.getpid()):
+            return session
+        session = requests.Session()
+        for scheme in ("http://", "https://"):
+            session.mount(scheme, requests.adapters.HTTPAdapter(pool_maxsize=MAX_IDLE_CONNECTIONS))
+        return self._sessions_by_process_id.setdefault(os.getpid(), session)
+
+    def close_connections(self) -> None:
+        self.get_session().close()
+
     def get_json(self, path: str, query: Mapping[str, str | int | None]) -> JsonObject:
         return self.run_call(lambda attempt: attempt.get_json(path, query))
 
     def run_call(
-        self, send_attempt: Callable[[Attempt], Result], *, is_deciding: bool = False
+        self,
+        send_attempt: Callable[[Attempt], Result],
+        *,
+        is_deciding: bool = False,
+        describe_unrecorded: Callable[[Result], str | None] = lambda _: None,
     ) -> Result:
         """Repeats send_attempt until it succeeds, is refused for good, or the timeout has passed.
 
-        With is_deciding, a refusal after an inconclusive attempt raises OutcomeUnknownError,
-        because it says nothing about that attempt.
+        With is_deciding, only a recorded outcome settles an inconclusive attempt, which may still
+        run. A refusal, or a result that describe_unrecorded names, raises OutcomeUnknownError then.
         """
         deadline = time.monotonic() + self._timeout_seconds
         delay_seconds = MIN_RETRY_DELAY_SECONDS
@@ -151,11 +191,15 @@ class Transport:
             index = indexes.pop(0)
             timeout_seconds = min(remaining_seconds, self._attempt_timeout_seconds)
             try:
-                return send_attempt(Attempt(self, self._gateways[index], timeout_seconds))
+                result = send_attempt(Attempt(self, self._gateways[index], timeout_seconds))
             except OtherBranchCommittedError:
                 raise
             except FencelineError as attempt_error:
                 error = attempt_error
+            else:
+                if inconclusive_error and (description := describe_unrecorded(result)):
+                    raise OutcomeUnknownError(f"{inconclusive_error.detail}; then {description}")
+                return result
             if isinstance(error, InconclusiveError):
                 inconclusive_error = error
             if error.is_retryable:
@@ -187,6 +231,29 @@ def create_problem_error(problem: JsonObject) -> FencelineError:
     is_inconclusive = problem["code"] in ("UNAVAILABLE", "INTERNAL", "GROUP_DISTRUSTED")
     error_type = InconclusiveError if is_inconclusive else FencelineError
     return error_type(problem["code"], problem["detail"], problem["retryable"])
+
+
+def _check_token(token: str, description: str) -> None:
+    if not token or not all("!" <= character <= "~" for character in token):
+        raise ValueError(f"{description} must consist of visible ASCII characters")
+
+
+def _get_proxy_overrides(gateway: Gateway) -> dict[str, str]:
+    """A proxy would get the token of a loopback gateway, and cannot reach that gateway."""
+    host = urlsplit(gateway.url).hostname or ""
+    return {"no_proxy": host} if _is_loopback(host) else {}
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        # Unlike ipaddress, this accepts spellings such as 127.1. It sends no DNS query.
+        numeric_host = socket.getaddrinfo(host, None, flags=socket.AI_NUMERICHOST)[0][4][0]
+    except (OSError, UnicodeError):
+        name = host.rstrip(".")
+        return name in LOOPBACK_NAMES or name.endswith(".localhost")
+    address = ipaddress.ip_address(numeric_host)
+    address = getattr(address, "ipv4_mapped", None) or address
+    return address.is_loopback or address.is_unspecified
 
 
 def _find_json(response: requests.Response) -> JsonObject | None:

@@ -8,7 +8,7 @@ from urllib.parse import quote
 
 from fenceline._paging import PageReader, read_snapshot
 from fenceline._requests import Time, format_branches, format_decision, format_window, send_commit
-from fenceline._transport import Gateway, JsonObject, Result, Transport, convert_json
+from fenceline._transport import Gateway, JsonObject, Transport, convert_json
 from fenceline.decisions import (
     CommandStatus,
     Compensation,
@@ -30,7 +30,7 @@ MAX_WAIT_MS = 1000
 
 
 class Client:
-    """Calls one or more gateways of a cluster. Threads may share it.
+    """Calls one or more gateways of a cluster. Threads and forked processes may share it.
 
     Each request is repeated, on the gateways in turn, until it has an answer or timeout_seconds
     have passed. That is safe because the caller names each decision, whose first outcome is final.
@@ -63,7 +63,7 @@ class Client:
 
     def close(self) -> None:
         """Closes the idle connections. Each watch has its own close."""
-        self._transport.session.close()
+        self._transport.close_connections()
 
     def launch(self, decision: DecisionId, branches: Sequence[Branch]) -> Launch:
         """Runs the branches early, and returns once each has a speculative result."""
@@ -88,7 +88,11 @@ class Client:
 
     def abort(self, decision: DecisionId) -> Outcome:
         """Returns ABORTED, or the decision's earlier outcome."""
-        return self._decide("abort", format_decision(decision), Outcome)
+        body = format_decision(decision)
+        return self._transport.run_call(
+            lambda attempt: convert_json(attempt.post_json("/v1/decisions/abort", body), Outcome),
+            is_deciding=True,
+        )
 
     def compensate(self, decision: DecisionId, *, remainder: bool = False) -> Compensation:
         """Reverses a committed decision, at most once.
@@ -96,7 +100,13 @@ class Client:
         With remainder, it skips the leases that later decisions have moved, released or taken.
         """
         body = format_decision(decision) | ({"remainder": True} if remainder else {})
-        return self._decide("compensate", body, Compensation)
+        return self._transport.run_call(
+            lambda attempt: convert_json(
+                attempt.post_json("/v1/decisions/compensate", body), Compensation
+            ),
+            is_deciding=True,
+            describe_unrecorded=lambda result: None if result.compensation else result.status,
+        )
 
     def look_up_decision(self, decision: DecisionId) -> Outcome:
         answer = self._transport.get_json("/v1/decisions", format_decision(decision))
@@ -202,14 +212,6 @@ class Client:
         commit that starts after this call has returned.
         """
         return Watch(self._transport, prefix, cursor)
-
-    def _decide(self, route: str, body: JsonObject, result_type: type[Result]) -> Result:
-        return self._transport.run_call(
-            lambda attempt: convert_json(
-                attempt.post_json(f"/v1/decisions/{route}", body), result_type
-            ),
-            is_deciding=True,
-        )
 
     def _create_getter(self, path: str, query: JsonObject) -> PageReader:
         return lambda token: self._transport.get_json(path, query | token)

@@ -1,5 +1,6 @@
 """Branches that run on the replicas while the planner chooses among them."""
 
+import os
 from collections.abc import Sequence
 from typing import Any
 
@@ -41,6 +42,7 @@ class Launch:
         self._speculations: dict[BranchKey, Speculation] = {}
         self._gateway: Gateway | None = None
         self._launch_id = ""
+        self._process_id = os.getpid()
         self._is_commit_started = False
         keys = list(dict.fromkeys(map(tuple, branches)))
         transport.run_call(lambda attempt: self._send_launch(attempt, keys))
@@ -75,7 +77,7 @@ class Launch:
         self._is_commit_started = True
 
         def send_attempt(attempt: Attempt) -> Outcome:
-            if attempt.gateway == self._gateway:
+            if self._is_launched_on(attempt.gateway):
                 body = self._fields | {"launch_id": self._launch_id, "branch_ids": branch_ids}
                 try:
                     return send_commit(attempt, body, certificate_format)
@@ -93,8 +95,8 @@ class Launch:
 
         def send_attempt(attempt: Attempt) -> None:
             # After a failure, the gateway's launch may or may not have the change.
-            gateway, self._gateway = self._gateway, None
-            if attempt.gateway == gateway:
+            is_launched, self._gateway = self._is_launched_on(attempt.gateway), None
+            if is_launched:
                 body = self._fields | change | {"launch_id": self._launch_id}
                 try:
                     self._store_launch(
@@ -111,6 +113,10 @@ class Launch:
 
         self._transport.run_call(send_attempt)
 
+    def _is_launched_on(self, gateway: Gateway) -> bool:
+        """After a fork, the gateway's launch belongs to the parent, which may change it."""
+        return gateway == self._gateway and self._process_id == os.getpid()
+
     def _send_launch(self, attempt: Attempt, keys: list[BranchKey]) -> None:
         body = self._fields | {"branches": format_branches(keys)}
         self._store_launch(attempt, keys, attempt.post_json("/v1/decisions/launch", body))
@@ -122,3 +128,4 @@ class Launch:
         self._speculations = dict(zip(keys, speculations, strict=True))
         self._gateway = attempt.gateway
         self._launch_id = answer["launch_id"]
+        self._process_id = os.getpid()

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import os
 import random
 import threading
 from collections.abc import Iterator
@@ -92,6 +93,7 @@ class Watch:
     """An iterator of events that delivers each effect once, also across gateways and restarts.
 
     cursor is that of the last returned event. Only close may be called from another thread.
+    A forked process continues from cursor on a connection of its own.
     """
 
     def __init__(self, transport: Transport, prefix: str, cursor: str) -> None:
@@ -102,12 +104,14 @@ class Watch:
         self._read_lock = threading.Lock()
         self._response: requests.Response | None = None
         self._stalled_groups: set[int] = set()
+        self._process_id = os.getpid()
         self._events = self._generate_events(transport.run_call(self._open_stream))
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Event:
+        self._detach_from_parent()
         with self._read_lock:
             if self._closure.is_set():
                 raise StopIteration
@@ -123,6 +127,7 @@ class Watch:
 
     def close(self) -> None:
         """Ends the iteration, also one that waits for an event."""
+        self._detach_from_parent()
         self._closure.set()
         if response := self._response:
             # The stream may have ended already.
@@ -132,6 +137,14 @@ class Watch:
             if self._read_lock.acquire(blocking=False):
                 response.close()
                 self._read_lock.release()
+
+    def _detach_from_parent(self) -> None:
+        """After a fork, reading or shutting down the inherited socket would affect the parent."""
+        if self._process_id != os.getpid():
+            self._process_id = os.getpid()
+            self._read_lock = threading.Lock()
+            self._response = None
+            self._events = self._generate_events(None)
 
     def _open_stream(self, attempt: Attempt) -> Iterator[Event]:
         """Reads the first event, which turns the cursor `now` into a position."""

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -292,11 +293,28 @@ public final class DecisionRoutes {
     DecisionId id = parseDecisionId(client, body, "remainder");
     boolean isRemainder = body.hasField("remainder") && body.getBoolean("remainder");
     return (isRemainder ? client.compensateRemainder(id) : client.compensate(id))
+        .thenApply(result -> request.isRepeated() ? requireRecorded(id, result) : result)
         .thenApply(
             compensation ->
                 Response.ofJson(
                     compensation.status() == Compensation.Status.UNKNOWN ? 504 : 200,
                     ResultJson.formatCompensation(compensation)));
+  }
+
+  /** Without an outcome, an earlier copy of the request can still commit the compensation. */
+  private static Compensation requireRecorded(DecisionId id, Compensation result) {
+    if (result.outcome().isPresent()) {
+      return result;
+    }
+    String reason = Problem.describeRepetition(result.status().name());
+    return new Compensation(
+        Compensation.Status.UNKNOWN,
+        Optional.of(new Outcome.Unknown(id.toCompensationId(), reason, 0)),
+        result.reversingEffects(),
+        result.skippedEffects(),
+        result.irreversibleCommands(),
+        Optional.empty(),
+        Optional.empty());
   }
 
   private CompletableFuture<Response> readOutcome(Request request) {

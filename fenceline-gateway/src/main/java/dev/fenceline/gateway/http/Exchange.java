@@ -48,6 +48,7 @@ final class Exchange {
   private final Runnable onFinish;
   private final boolean isHeadMethod;
   private final boolean isHttp10;
+  private final boolean isRepeated;
   private boolean isKeepAlive;
   private boolean isContinueExpected;
   private @Nullable Upload upload;
@@ -72,6 +73,7 @@ final class Exchange {
     this.onFinish = onFinish;
     isHeadMethod = head.method().equals(HttpMethod.HEAD);
     isHttp10 = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    isRepeated = Request.isRepeated(head.headers());
     isKeepAlive = HttpUtil.isKeepAlive(head);
     isContinueExpected = HttpUtil.is100ContinueExpected(head);
   }
@@ -97,7 +99,7 @@ final class Exchange {
     } catch (Problem | IllegalArgumentException exception) {
       isKeepAlive &= exception instanceof Problem;
       discardBody();
-      writeResponse(Problem.fromFailure(exception).toResponse());
+      writeResponse(Problem.fromFailure(exception).toResponse(isRepeated));
     }
   }
 
@@ -148,7 +150,7 @@ final class Exchange {
 
   private void refuseStalledBody() {
     discardBody();
-    writeResponse(BufferBudget.createRefusal().toResponse());
+    writeResponse(BufferBudget.createRefusal().toResponse(isRepeated));
   }
 
   private void refuseSlowBody() {
@@ -159,7 +161,7 @@ final class Exchange {
                 408,
                 "BODY_TIMEOUT",
                 "the body did not arrive within " + BODY_TIMEOUT_SECONDS + " s")
-            .toResponse());
+            .toResponse(isRepeated));
   }
 
   private void runHandler(Router.Call call) {
@@ -179,7 +181,7 @@ final class Exchange {
         if (reservation.tryResize(complete.body().remaining())) {
           writeReservedResponse(complete);
         } else if (isReadOnly) {
-          writeResponse(BufferBudget.createRefusal().toResponse());
+          writeResponse(BufferBudget.createRefusal().toResponse(isRepeated));
         } else {
           // A refusal would claim that the request had no effect.
           channel.close();

@@ -71,9 +71,11 @@ public final class Problem extends RuntimeException {
   }
 
   public ObjectNode formatJson() {
-    return Json.MAPPER
-        .createObjectNode()
-        .put("title", HttpResponseStatus.valueOf(status).reasonPhrase())
+    ObjectNode json = Json.MAPPER.createObjectNode();
+    if (status == 504) {
+      json.put("outcome", "UNKNOWN").put("reason", getMessage());
+    }
+    return json.put("title", HttpResponseStatus.valueOf(status).reasonPhrase())
         .put("status", status)
         .put("code", code)
         .put("detail", getMessage())
@@ -82,6 +84,19 @@ public final class Problem extends RuntimeException {
 
   String getCode() {
     return code;
+  }
+
+  /** A refusal claims that the request had no effect, which is unknown if it {@code isRepeated}. */
+  Response.Complete toResponse(boolean isRepeated) {
+    return (isRepeated
+            ? new Problem(504, "UNAVAILABLE", describeRepetition(code + ": " + getMessage()))
+            : this)
+        .toResponse();
+  }
+
+  /** Explains why {@code result}, which records nothing, does not answer a repeated request. */
+  public static String describeRepetition(String result) {
+    return "an earlier copy of this request may take effect; its repetition got " + result;
   }
 
   Response.Complete toResponse() {
@@ -93,6 +108,6 @@ public final class Problem extends RuntimeException {
   }
 
   private boolean isRetryable() {
-    return status == 429 || status == 503 || status == 507;
+    return status == 429 || status == 503 || status == 504 || status == 507;
   }
 }

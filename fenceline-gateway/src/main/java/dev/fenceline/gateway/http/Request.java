@@ -67,6 +67,15 @@ public final class Request {
     return headers.get(name);
   }
 
+  /** Returns whether an earlier copy of the request may have taken effect, or may still do so. */
+  public boolean isRepeated() {
+    return isRepeated(headers);
+  }
+
+  static boolean isRepeated(HttpHeaders headers) {
+    return headers.contains("Fenceline-Repeated");
+  }
+
   public int getBodyByteCount() {
     return body.length;
   }

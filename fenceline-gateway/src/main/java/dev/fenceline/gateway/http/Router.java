@@ -130,7 +130,10 @@ public final class Router {
     }
     return future.handle(
         (result, failure) -> {
-          Response response = failure == null ? result : createProblem(failure).toResponse();
+          Response response =
+              failure == null
+                  ? result
+                  : createProblem(failure).toResponse(call.request().isRepeated());
           int status = response instanceof Response.Complete complete ? complete.status() : 200;
           durations
               .labelValues(routeLabel, Integer.toString(status))
