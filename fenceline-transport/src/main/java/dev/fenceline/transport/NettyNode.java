@@ -25,6 +25,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -239,6 +240,14 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
    */
   public void abort() {
     context.loop.abort();
+  }
+
+  /**
+   * Runs {@code handler} on the loop at its end, also after {@link #abort}. No callback follows it.
+   * Call this method on the loop.
+   */
+  public void addCloseHandler(Runnable handler) {
+    ((SingleThreadEventExecutor) eventLoop).addShutdownHook(handler);
   }
 
   /**

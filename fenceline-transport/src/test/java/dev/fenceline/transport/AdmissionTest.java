@@ -269,6 +269,23 @@ class AdmissionTest extends TransportFixture {
   }
 
   @Test
+  void runsACloseHandlerOnItsLoopAfterAnAbort() {
+    NettyNode node = startNode(REPLICA_0).node();
+    var handlerThread = new CompletableFuture<Thread>();
+    Thread loopThread =
+        node.call(
+            () -> {
+              node.addCloseHandler(() -> handlerThread.complete(Thread.currentThread()));
+              return Thread.currentThread();
+            });
+
+    node.abort();
+    node.close();
+
+    assertThat(handlerThread).isCompletedWithValue(loopThread);
+  }
+
+  @Test
   void failingHandlerClosesOnlyItsConnection() throws Exception {
     TestNode server = startNode(REPLICA_0);
     var failure = new CompletableFuture<Throwable>();

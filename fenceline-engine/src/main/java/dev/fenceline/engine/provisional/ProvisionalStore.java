@@ -169,6 +169,11 @@ public final class ProvisionalStore {
     pool.freeSegments(FREED_BYTES_PER_CALL);
   }
 
+  /** Frees the native memory, which no garbage collection would. It must be the last change. */
+  public void freeMemory() {
+    pool.freeAllSegments();
+  }
+
   /** Returns the number of live provisional effects. */
   public long getEntryCount() {
     return accounts.values().stream().mapToLong(Account::getEntryCount).sum();

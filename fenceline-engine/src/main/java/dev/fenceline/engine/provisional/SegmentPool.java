@@ -3,7 +3,9 @@ package dev.fenceline.engine.provisional;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Allocates segments, and reuses or gradually frees the released ones. */
@@ -18,6 +20,9 @@ final class SegmentPool {
 
   /** Segments that compaction has emptied, oldest first. A busy store soon needs them again. */
   private final List<Segment> spareSegments = new ArrayList<>();
+
+  /** Every segment that is not yet freed, also those in use. */
+  private final Set<Segment> allocatedSegments = new HashSet<>();
 
   private long allocatedByteCount;
   private int idleCallCount;
@@ -44,8 +49,10 @@ final class SegmentPool {
       }
       freedBytes += freeSegment(released);
     }
+    Segment segment = new Segment(capacity);
+    allocatedSegments.add(segment);
     allocatedByteCount += capacity;
-    return new Segment(capacity);
+    return segment;
   }
 
   void releaseSegment(Segment segment) {
@@ -71,7 +78,13 @@ final class SegmentPool {
     }
   }
 
+  /** Also frees the segments in use, so the pool is unusable afterwards. */
+  void freeAllSegments() {
+    List.copyOf(allocatedSegments).forEach(this::freeSegment);
+  }
+
   private int freeSegment(Segment segment) {
+    allocatedSegments.remove(segment);
     int capacity = segment.getCapacity();
     segment.free();
     allocatedByteCount -= capacity;

@@ -52,6 +52,17 @@ class ProvisionalStoreTest {
   }
 
   @Test
+  void freesItsLiveAndFencedSegmentsAtItsEnd() {
+    storeBranch(0, 1);
+    store.enterEpoch(1);
+    storeBranch(1, 1);
+
+    store.freeMemory();
+
+    assertThat(store.getByteCount()).isZero();
+  }
+
+  @Test
   void fencesAtOnceAndReclaimsLater() {
     for (int branch = 0; branch < 20_000; branch++) {
       storeBranch(0, branch);

@@ -218,6 +218,7 @@ public final class HostedReplica {
                   storage.log(),
                   storage.store(),
                   new Observer(environment.keyring().getPrincipal().group(), evidence, metrics));
+          network.addCloseHandler(node.replica::freeMemory);
           if (node.endpoint instanceof FramePreparer preparer && hasSpareCore) {
             network.enableWorker(preparer);
           }

@@ -40,6 +40,11 @@ public final class Replica implements Endpoint, FramePreparer {
     services.consensus.setKeyMemory(memory);
   }
 
+  /** Frees the native memory. Call it on the replica's thread, after the last callback. */
+  public void freeMemory() {
+    services.provisional.freeMemory();
+  }
+
   /** Replays the log and starts recovery. */
   public void start() {
     services.keyExchange.start();

@@ -78,7 +78,7 @@ public final class DataDirectory implements AutoCloseable {
       directory.acquireLock();
       directory.loadIdentity();
       return directory;
-    } catch (IOException exception) {
+    } catch (IOException | RuntimeException exception) {
       directory.close();
       throw exception;
     }

@@ -48,7 +48,7 @@ final class LogRecovery {
     Segments segments = new Segments(directory);
     try {
       return new RecoveredLog(segments, new LogRecovery(segments).repairTail());
-    } catch (IOException exception) {
+    } catch (IOException | RuntimeException exception) {
       segments.close();
       throw exception;
     }

@@ -49,6 +49,15 @@ final class Segments implements RecordCodec.Source, AutoCloseable {
     manifest = LogManifest.readManifest(directory);
     segmentBytes = manifest.segmentBytes();
     syncMark = new SyncMark(directory, manifest.salt());
+    try {
+      openListedSegments();
+    } catch (IOException | RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  private void openListedSegments() throws IOException {
     // A process may have stopped between the manifest's rename and its directory sync.
     DurableFiles.syncFile(directory);
     Set<Path> unlistedFiles = new HashSet<>(DurableFiles.listFiles(directory));

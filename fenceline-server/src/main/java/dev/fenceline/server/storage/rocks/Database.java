@@ -27,7 +27,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * One RocksDB instance, without RocksDB's write-ahead log: after a crash it holds the rows of its
- * last flush. It closes when its last reference is released.
+ * last flush. It closes when its last reference is released, or with its {@link StateDirectory}.
  */
 final class Database {
   /** The empty key belongs to no key space. Its value is the checkpoint's sequence. */
@@ -64,7 +64,13 @@ final class Database {
   Database(Path path, RocksOptions options, boolean isNew) throws RocksDBException {
     this.path = path;
     databaseOptions = options.createDatabaseOptions(isNew);
-    rocks = RocksDB.open(databaseOptions, path.toString(), options.listColumnFamilies(), families);
+    try {
+      rocks =
+          RocksDB.open(databaseOptions, path.toString(), options.listColumnFamilies(), families);
+    } catch (RocksDBException exception) {
+      closeOptions();
+      throw exception;
+    }
     blobCollection = new BlobCollection(rocks, families.getFirst());
     outboxMerging = new OutboxMerging(rocks, families.get(1));
   }
@@ -233,12 +239,7 @@ final class Database {
     if (referenceCount.decrementAndGet() > 0) {
       return;
     }
-    families.forEach(ColumnFamilyHandle::close);
-    rocks.close();
-    latestRows.close();
-    latestResults.close();
-    writeOptions.close();
-    databaseOptions.close();
+    closeHandles();
     try {
       if (isObsolete) {
         DurableFiles.deleteRecursively(path);
@@ -246,6 +247,24 @@ final class Database {
     } catch (IOException exception) {
       throw new StorageException("delete database " + path, exception);
     }
+  }
+
+  boolean isClosed() {
+    return !rocks.isOwningHandle();
+  }
+
+  /** Closes the files and ends RocksDB's work on them, whatever references remain. Idempotent. */
+  void closeHandles() {
+    families.forEach(ColumnFamilyHandle::close);
+    rocks.close();
+    closeOptions();
+  }
+
+  private void closeOptions() {
+    latestRows.close();
+    latestResults.close();
+    writeOptions.close();
+    databaseOptions.close();
   }
 
   StorageException reportFailure(String operation, RocksDBException cause) {

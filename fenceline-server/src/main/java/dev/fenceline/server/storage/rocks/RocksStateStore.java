@@ -10,9 +10,11 @@ import dev.fenceline.server.storage.SystemCalls;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -76,6 +78,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final StorageThread backgroundThread;
   private final Set<RocksView> openViews = ConcurrentHashMap.newKeySet();
   private final List<RocksRowWriter> rowWriters = new CopyOnWriteArrayList<>();
+
+  /** Weak, because a rollback leaves its engine's file to the garbage collector. */
+  private final Set<SpillFile> spillFiles =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   private final Semaphore checkpointPermits = new Semaphore(CHECKPOINT_PERMIT_COUNT);
   private final AtomicInteger pendingCheckpointCount = new AtomicInteger();
   private volatile Database database;
@@ -102,9 +109,16 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     volume = Files.getFileStore(data.getPath());
     rocksOptions = new RocksOptions(options.cacheBytes, options.replicaIndex);
     directory = new StateDirectory(data.getStatePath(), rocksOptions);
-    database = openInBackground(directory, options.niceIncrement);
-    checkpointWriter = createCheckpointWriter();
-    durableSequence = database.readSequence();
+    try {
+      database = openInBackground(directory, options.niceIncrement);
+      durableSequence = database.readSequence();
+      checkpointWriter = createCheckpointWriter();
+    } catch (Throwable failure) {
+      try (rocksOptions;
+          directory) {
+        throw failure;
+      }
+    }
     writtenSequence = durableSequence;
     Consumer<Throwable> onCheckpointFailure =
         failure -> {
@@ -181,7 +195,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   @Override
   public SpillFile createSpillFile() {
-    return new DiskSpillFile(directory.getPath());
+    SpillFile file = new DiskSpillFile(directory.getPath());
+    spillFiles.add(file);
+    return file;
   }
 
   @Override
@@ -339,11 +355,14 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     // A clone on the background thread waits for the checkpoint thread.
     backgroundThread.close();
     checkpointThread.close();
-    openViews.forEach(RocksView::releaseSnapshot);
-    rowWriters.forEach(RocksRowWriter::discardChanges);
     checkpointWriter.close();
-    database.releaseReference();
-    rocksOptions.close();
+    // Each of these steps can fail on a faulty disk.
+    try (rocksOptions;
+        directory) {
+      openViews.forEach(RocksView::releaseSnapshot);
+      rowWriters.forEach(RocksRowWriter::discardChanges);
+      spillFiles.forEach(SpillFile::close);
+    }
   }
 
   @Override

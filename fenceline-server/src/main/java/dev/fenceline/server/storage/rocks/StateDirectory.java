@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -13,9 +15,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The directory of a store. It holds one database for each generation, and the file {@code
- * current}, which names the generation in use. Installing a snapshot replaces that file.
+ * current}, which names the generation in use. Installing a snapshot replaces that file. It owns
+ * every database that it opens, so no failure of a user can leave one open after {@link #close}.
  */
-final class StateDirectory {
+final class StateDirectory implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateDirectory.class);
   static final String CURRENT_FILE = "current";
   static final String DAMAGE_FILE = "damaged";
@@ -24,6 +27,7 @@ final class StateDirectory {
 
   private final Path path;
   private final RocksOptions options;
+  private final List<Database> databases = new ArrayList<>();
   private long lastGeneration;
 
   StateDirectory(Path path, RocksOptions options) {
@@ -61,6 +65,7 @@ final class StateDirectory {
         if (!isDamage(exception)) {
           throw exception;
         }
+        close();
         setAside(String.valueOf(exception.getMessage()));
       }
     } else if (DurableFiles.isPresent(path)) {
@@ -91,14 +96,14 @@ final class StateDirectory {
   }
 
   synchronized Database createDatabase() throws RocksDBException {
-    return new Database(path.resolve(GENERATION_PREFIX + ++lastGeneration), options, true);
+    return openGeneration(path.resolve(GENERATION_PREFIX + ++lastGeneration), /* isNew= */ true);
   }
 
   /** Returns a new generation with the rows of {@code source}. */
   synchronized Database cloneDatabase(Database source) throws RocksDBException {
     Path target = path.resolve(GENERATION_PREFIX + ++lastGeneration);
     source.linkFiles(target);
-    Database clone = new Database(target, options, false);
+    Database clone = openGeneration(target, /* isNew= */ false);
     try {
       // The source may have been in the middle of a large checkpoint.
       StagedBatches.recoverDatabase(clone);
@@ -115,6 +120,20 @@ final class StateDirectory {
     DurableFiles.replaceFile(
         path.resolve(CURRENT_FILE),
         database.getPath().getFileName().toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Closes every open database and deletes none. No other thread may still use one. */
+  @Override
+  public synchronized void close() {
+    databases.forEach(Database::closeHandles);
+    databases.clear();
+  }
+
+  private synchronized Database openGeneration(Path databasePath, boolean isNew)
+      throws RocksDBException {
+    databases.removeIf(Database::isClosed);
+    databases.add(new Database(databasePath, options, isNew));
+    return databases.getLast();
   }
 
   /** Atomic, so that an interrupted start leaves nothing that the next one takes for damage. */
@@ -144,14 +163,9 @@ final class StateDirectory {
       throw createCorruption("the database has no CURRENT file");
     }
     lastGeneration = Long.parseLong(name.substring(GENERATION_PREFIX.length()));
-    Database database = new Database(databasePath, options, false);
-    try {
-      database.checkFiles();
-      StagedBatches.recoverDatabase(database);
-    } catch (IOException | RocksDBException exception) {
-      database.releaseReference();
-      throw exception;
-    }
+    Database database = openGeneration(databasePath, /* isNew= */ false);
+    database.checkFiles();
+    StagedBatches.recoverDatabase(database);
     DurableFiles.syncFile(path);
     for (Path file : DurableFiles.listFiles(path)) {
       if (!file.equals(currentFile) && !file.equals(databasePath)) {
