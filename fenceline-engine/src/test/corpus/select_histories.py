@@ -5,7 +5,7 @@ import sys
 import zlib
 from pathlib import Path
 
-MAX_HISTORY_BYTES = 120_000
+MAX_HISTORY_BYTES = 250_000
 SMALL_HISTORY_BUDGET_BYTES = 900_000
 
 
@@ -20,7 +20,8 @@ def main() -> None:
     sizes = {
         history: size
         for history, successor in zip(ordered, [*ordered[1:], b""], strict=True)
-        if not successor.startswith(history)
+        if features[history]
+        and not successor.startswith(history)
         and (size := len(zlib.compress(history))) <= MAX_HISTORY_BYTES
     }
     selected: list[bytes] = []
@@ -39,8 +40,8 @@ def main() -> None:
         if remaining_bytes >= 0:
             selected.append(history)
     content = b"".join(len(history).to_bytes(4, "little") + history for history in selected)
-    (output_directory / "0.2.0.gz").write_bytes(gzip.compress(content, mtime=0))
-    (output_directory / "coverage.txt").write_text("\n".join(sorted(covered)) + "\n")
+    (output_directory / "0.3.0.gz").write_bytes(gzip.compress(content, mtime=0))
+    (output_directory / "0.3.0-coverage.txt").write_text("\n".join(sorted(covered)) + "\n")
     feature_count = len(set().union(*features.values()))
     print(f"{len(selected)} histories cover {len(covered)} of {feature_count} features")
 

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
 /** One group's blocks from sequence 1, as a released engine has executed them. */
@@ -42,22 +43,24 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
     T readValue() throws IOException;
   }
 
-  static List<RecordedHistory> readCorpus(Path file) throws IOException {
+  /** Without {@code hasVersion}, the file states no protocol version, and means version 3. */
+  static List<RecordedHistory> readCorpus(Path file, boolean hasVersion) throws IOException {
     try (var stream = new GZIPInputStream(Files.newInputStream(file))) {
       CodedInputStream input = CodedInputStream.newInstance(stream.readAllBytes());
       List<RecordedHistory> histories = new ArrayList<>();
       while (!input.isAtEnd()) {
         int outerLimit = input.pushLimit(input.readFixed32());
-        histories.add(readHistory(input));
+        histories.add(readHistory(input, hasVersion));
         input.popLimit(outerLimit);
       }
       return histories;
     }
   }
 
-  private static RecordedHistory readHistory(CodedInputStream input) throws IOException {
+  private static RecordedHistory readHistory(CodedInputStream input, boolean hasVersion)
+      throws IOException {
     int group = input.readInt32();
-    ClusterConfig initialConfig = readConfig(input);
+    ClusterConfig initialConfig = readConfig(input, hasVersion);
     ClusterConfig config = initialConfig;
     List<Block> blocks = new ArrayList<>();
     while (!input.isAtEnd()) {
@@ -70,7 +73,8 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
     return new RecordedHistory(group, initialConfig, blocks);
   }
 
-  private static ClusterConfig readConfig(CodedInputStream input) throws IOException {
+  private static ClusterConfig readConfig(CodedInputStream input, boolean hasVersion)
+      throws IOException {
     var config =
         new ClusterConfig(
             input.readBytes(),
@@ -80,7 +84,8 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
             readMap(input, input::readString, () -> readTerminal(input)),
             readMap(input, () -> Setting.valueOf(input.readString()), input::readInt64));
     return MembershipChanges.applyChanges(
-        config.withInitialProtocolVersion(ProtocolVersion.V3),
+        config.withInitialProtocolVersion(
+            hasVersion ? ProtocolVersion.fromNumber(input.readInt32()) : ProtocolVersion.V3),
         readList(input, () -> SignedChange.parseFrom(input.readBytes())));
   }
 
@@ -114,11 +119,19 @@ record RecordedHistory(int group, ClusterConfig config, List<Block> blocks) {
                         config, group, SignedBatch.parseFrom(input.readBytes()))),
             readList(input, input::readByteArray),
             parseGroupConfig(input.readBytes()),
-            RulesVersion.decodeVersion(input.readInt32()),
+            decodeRules(input.readInt32()),
             input.readInt64()),
         readList(input, input::readBytes),
         Receipt.parseFrom(input.readBytes()),
         input.readBytes());
+  }
+
+  /** A block of an engine's test can name any version. */
+  private static RulesVersion decodeRules(int code) {
+    return Stream.of(RulesVersion.values())
+        .filter(rules -> rules.getCode() == code)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static GroupConfig parseGroupConfig(ByteString bytes) throws IOException {

@@ -23,9 +23,9 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
 /**
- * Replays blocks that release 0.2.0 has executed. A failure means that a change of a result or a
- * row lacks its predicate in {@link ExecutionRules}. src/test/corpus/coverage.txt lists the fields
- * and texts that occur.
+ * Replays blocks that releases 0.2.0 and 0.3.0 have executed. A failure means that a change of a
+ * result or a row lacks its predicate in {@link ExecutionRules}. src/test/corpus/*-coverage.txt
+ * list the fields and texts that occur.
  */
 class ReleasedCorpusTest {
   /** Repeats the outcome of each recorded verification. */
@@ -49,9 +49,16 @@ class ReleasedCorpusTest {
   }
 
   @TestFactory
-  Stream<DynamicTest> replaysWithTheReleasedReceiptsAndRows() throws IOException {
-    List<RecordedHistory> histories =
-        RecordedHistory.readCorpus(Path.of("src/test/corpus/0.2.0.gz"));
+  Stream<DynamicTest> replaysVersion3WithTheReleasedReceiptsAndRows() throws IOException {
+    return createTests(RecordedHistory.readCorpus(Path.of("src/test/corpus/0.2.0.gz"), false));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> replaysVersion4WithTheReleasedReceiptsAndRows() throws IOException {
+    return createTests(RecordedHistory.readCorpus(Path.of("src/test/corpus/0.3.0.gz"), true));
+  }
+
+  private static Stream<DynamicTest> createTests(List<RecordedHistory> histories) {
     assertThat(histories).isNotEmpty();
     return IntStream.range(0, histories.size())
         .mapToObj(
