@@ -72,7 +72,8 @@ public interface EffectConsumer extends AutoCloseable {
 
   /**
    * Like {@link #watchEffects(SnapshotCursor, Watch.Handler)}, for only the resources whose names
-   * start with {@code prefix}.
+   * start with {@code prefix}. The watch ends with {@link IllegalArgumentException} if a group that
+   * the cursor lacks can have such a resource.
    */
   Watch watchEffects(SnapshotCursor cursor, String prefix, Watch.Handler handler);
 

@@ -4,6 +4,7 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.ShardMap;
@@ -12,10 +13,22 @@ import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** The rules by which a reader of several groups follows a zone from one stream to another. */
 public final class MovedZoneStreams {
+  /** A watch would omit effects with its prefix, unless the reader's configuration is outdated. */
+  public static final class UncoveredPrefixException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    private UncoveredPrefixException(String message) {
+      super(message);
+    }
+  }
+
   private MovedZoneStreams() {}
 
   /** Returns a position of the target that precedes the move. */
@@ -29,7 +42,7 @@ public final class MovedZoneStreams {
 
   /** Lists the moves, in any state, that can transfer a resource with {@code prefix}. */
   public static List<ZoneMove> listMoves(ShardMap shardMap, String prefix) {
-    if (prefix.indexOf('/') != prefix.lastIndexOf('/')) {
+    if (hasWholeZone(prefix)) {
       return shardMap.terminals().containsKey(Names.getTerminal(prefix))
           ? shardMap.listMoves(prefix)
           : List.of();
@@ -50,12 +63,7 @@ public final class MovedZoneStreams {
     Map<Integer, Position> positions = new TreeMap<>();
     cursor.positions().forEach(position -> positions.put(position.getGroup(), position));
     for (ZoneMove move : listMoves(config.getShardMap(), prefix)) {
-      ZoneSeal seal = config.log().findZoneSeal(move.id());
-      boolean isLater =
-          seal == null
-              ? move.state() == ZoneMove.State.OPEN
-              : seal.getTimestamp() >= cursor.timestamp();
-      if (isLater && positions.containsKey(move.source())) {
+      if (mayFollowSnapshot(config, move, cursor) && positions.containsKey(move.source())) {
         positions.putIfAbsent(move.target(), getTargetStart(config, move));
       }
     }
@@ -63,17 +71,76 @@ public final class MovedZoneStreams {
   }
 
   /**
-   * Returns whether a block with {@code events} must wait, because it activates a zone whose
-   * earlier versions the reader has yet to take from the source.
+   * Throws {@link UncoveredPrefixException} if a group that {@code cursor} lacks can have an effect
+   * with {@code prefix} after its snapshot. An empty prefix selects only the cursor's groups. The
+   * cursor must include the result of {@link #addTargets}.
    */
-  public static boolean isBeforeSeal(List<ZoneMoveEvent> events, List<Position> positions) {
-    return events.stream()
-        .flatMap(event -> event.seal().stream())
-        .anyMatch(
-            seal ->
-                positions.stream()
-                    .anyMatch(
-                        position ->
-                            position.getGroup() == seal.getGroup() && seal.isAfter(position)));
+  public static void checkCoverage(
+      ClusterConfig config, Principal reader, SnapshotCursor cursor, String prefix) {
+    if (prefix.isEmpty()) {
+      return;
+    }
+    ShardMap shardMap = config.getShardMap();
+    Predicate<String> isReadable =
+        terminal ->
+            reader.role() != Principal.Role.COORDINATOR || config.isGranted(reader, terminal);
+    List<Integer> namedGroups = cursor.positions().stream().map(Position::getGroup).toList();
+    Set<Integer> missingGroups = new TreeSet<>();
+    for (String terminal : shardMap.terminals().keySet()) {
+      if (isReadable.test(terminal)
+          && (terminal.startsWith(prefix) || prefix.startsWith(terminal + "/"))) {
+        missingGroups.addAll(
+            hasWholeZone(prefix)
+                ? List.of(shardMap.getGroup(prefix))
+                : shardMap.listGroups(terminal));
+      }
+    }
+    for (ZoneMove move : listMoves(shardMap, prefix)) {
+      if (move.state() == ZoneMove.State.OPEN && namedGroups.contains(move.target())) {
+        // The snapshot can follow a seal that the membership log lacks so far.
+        if (hasWholeZone(prefix) || move.selectsAllZones()) {
+          missingGroups.remove(move.source());
+        }
+      } else if (isReadable.test(move.getTerminal()) && mayFollowSnapshot(config, move, cursor)) {
+        missingGroups.add(move.source());
+      }
+    }
+    missingGroups.removeAll(namedGroups);
+    if (!missingGroups.isEmpty()) {
+      throw new UncoveredPrefixException(
+          "prefix %s also selects the groups %s, which the snapshot's cursor lacks; open a snapshot of that prefix, or pass no prefix for all effects of the cursor's groups"
+              .formatted(Names.quote(prefix), missingGroups));
+    }
+  }
+
+  private static boolean mayFollowSnapshot(
+      ClusterConfig config, ZoneMove move, SnapshotCursor cursor) {
+    ZoneSeal seal = config.log().findZoneSeal(move.id());
+    return seal == null
+        ? move.state() == ZoneMove.State.OPEN
+        : seal.getTimestamp() >= cursor.timestamp();
+  }
+
+  private static boolean hasWholeZone(String prefix) {
+    return prefix.indexOf('/') != prefix.lastIndexOf('/');
+  }
+
+  /**
+   * Returns whether a block with {@code events} must wait, because it activates a zone whose
+   * earlier versions the reader has yet to take from the source. {@code positions} follow the moves
+   * up to the membership {@code generation}, so they may lack the source of a later one.
+   */
+  public static boolean isBeforeSeal(
+      List<ZoneMoveEvent> events, List<Position> positions, int generation) {
+    for (ZoneMoveEvent event : events) {
+      Position seal = event.seal().orElse(null);
+      if (seal != null
+          && (event.moveId() > generation
+              || positions.stream()
+                  .anyMatch(each -> each.getGroup() == seal.getGroup() && seal.isAfter(each)))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

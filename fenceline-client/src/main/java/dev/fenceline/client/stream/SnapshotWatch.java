@@ -12,6 +12,7 @@ import dev.fenceline.client.delivery.Watch;
 import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * follows a zone to its new group, whose subscription pauses until the source has reached the seal.
  */
 final class SnapshotWatch implements Watch {
+  private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(10);
+
   private final EffectConsumer consumer;
   private final Environment environment;
   private final String prefix;
@@ -43,6 +46,9 @@ final class SnapshotWatch implements Watch {
   private final Map<Integer, List<ZoneMoveEvent>> pausingEvents = new HashMap<>();
   private SnapshotCursor cursor;
   private boolean isCancelled;
+
+  /** The membership generation whose moves {@link #cursor} follows. */
+  private int generation;
 
   SnapshotWatch(
       EffectConsumer consumer,
@@ -94,8 +100,32 @@ final class SnapshotWatch implements Watch {
   }
 
   private void followMoves() {
+    try {
+      extendCursor();
+    } catch (MovedZoneStreams.UncoveredPrefixException exception) {
+      // A quorum's answers follow the membership changes that its group has applied.
+      var unused =
+          CompletableFuture.completedFuture(getCursor().positions().get(0).getGroup())
+              .thenCompose(group -> consumer.readCertifiedHead(group, MEMBERSHIP_TIMEOUT))
+              .thenRun(this::extendCursor)
+              .whenComplete(
+                  (none, failure) -> {
+                    if (failure != null) {
+                      firstFailure.compareAndSet(null, failure.getCause());
+                      cancel();
+                    }
+                  });
+    }
+  }
+
+  private void extendCursor() {
     synchronized (this) {
-      cursor = MovedZoneStreams.addTargets(environment.config(), cursor, prefix);
+      ClusterConfig config = environment.config();
+      SnapshotCursor extended = MovedZoneStreams.addTargets(config, cursor, prefix);
+      MovedZoneStreams.checkCoverage(
+          config, environment.keyring().getPrincipal(), extended, prefix);
+      cursor = extended;
+      generation = config.getGeneration();
     }
     subscribeToGroups();
   }
@@ -111,7 +141,7 @@ final class SnapshotWatch implements Watch {
             if (!isCancelled
                 && !subscriptions.containsKey(group)
                 && !MovedZoneStreams.isBeforeSeal(
-                    pausingEvents.getOrDefault(group, List.of()), cursor.positions())) {
+                    pausingEvents.getOrDefault(group, List.of()), cursor.positions(), generation)) {
               pausingEvents.remove(group);
               added.put(group, consumer.subscribe(position, this::deliverEffects));
               subscriptions.putAll(added);
@@ -173,7 +203,7 @@ final class SnapshotWatch implements Watch {
         throw expiry;
       }
       List<ZoneMoveEvent> events = blocks.get(index).listZoneMoves();
-      if (MovedZoneStreams.isBeforeSeal(events, cursor.positions())) {
+      if (MovedZoneStreams.isBeforeSeal(events, cursor.positions(), generation)) {
         pausingEvents.put(group, events);
         Objects.requireNonNull(subscriptions.get(group)).cancel();
         return blocks.subList(0, index);

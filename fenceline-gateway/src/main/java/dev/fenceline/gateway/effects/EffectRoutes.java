@@ -95,16 +95,16 @@ public final class EffectRoutes {
     }
     ClusterConfig config = directory.get().getConfig();
     String prefix = parsePrefix(config, query);
-    var groups = new WatchedGroups(() -> directory.get().getConfig(), coordinator, prefix);
+    var groups =
+        new WatchedGroups(
+            () -> directory.get().getConfig(),
+            coordinator,
+            prefix,
+            group -> MembershipBarrier.learnChanges(operations, group));
     return groups
-        .resolveCursor(cursorText, group -> MembershipBarrier.learnChanges(operations, group))
+        .resolveCursor(cursorText)
         .thenCompose(
-            cursor ->
-                hub.openWatch(
-                    cursor,
-                    new EffectFilter(prefix, cursor.snapshot()),
-                    groups::pollNewGroups,
-                    groups::checkActivation));
+            cursor -> hub.openWatch(cursor, new EffectFilter(prefix, cursor.snapshot()), groups));
   }
 
   /** Returns the prefix of the names that match both {@code terminal} and {@code prefix}. */

@@ -4,8 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.delivery.DeliveryStatus;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
-import dev.fenceline.client.delivery.ZoneMoveEvent;
-import dev.fenceline.client.stream.MovedZoneStreams;
 import dev.fenceline.gateway.http.EventStream;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Response;
@@ -20,9 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +44,7 @@ final class Watch {
 
   private final EventLoop eventLoop;
   private final EffectFilter filter;
-  private final Supplier<List<Position>> newGroups;
-  private final Consumer<ZoneMoveEvent> eventCheck;
+  private final GroupSelection selection;
   private final IntFunction<GroupFeeds> getFeeds;
   private final CompletableFuture<Response> response = new CompletableFuture<>();
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
@@ -69,11 +64,9 @@ final class Watch {
   Watch(
       EventLoop eventLoop,
       EffectFilter filter,
-      Supplier<List<Position>> newGroups,
-      Consumer<ZoneMoveEvent> eventCheck,
+      GroupSelection selection,
       IntFunction<GroupFeeds> getFeeds) {
-    this.newGroups = newGroups;
-    this.eventCheck = eventCheck;
+    this.selection = selection;
     this.getFeeds = getFeeds;
     this.eventLoop = eventLoop;
     this.filter = filter;
@@ -134,7 +127,7 @@ final class Watch {
   void onTick() {
     if (!followers.isEmpty()) {
       try {
-        addFollowers(newGroups.get());
+        addFollowers(selection.pollNewGroups());
       } catch (RuntimeException exception) {
         endWithFailure(exception);
       }
@@ -234,9 +227,8 @@ final class Watch {
 
   /** A moved zone's effects in its new group follow those in its source. */
   private boolean isBeforeSeal(FormattedBlock block) {
-    block.zoneMoves().forEach(eventCheck);
     return !block.zoneMoves().isEmpty()
-        && MovedZoneStreams.isBeforeSeal(
+        && selection.isBeforeSeal(
             block.zoneMoves(), followers.stream().map(follower -> follower.position).toList());
   }
 

@@ -1,7 +1,6 @@
 package dev.fenceline.gateway.effects;
 
 import dev.fenceline.client.delivery.Position;
-import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Response;
 import io.netty.channel.EventLoop;
@@ -9,13 +8,10 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,14 +57,11 @@ final class WatchHub {
     eventLoop.scheduleWithFixedDelay(this::onTick, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
   }
 
-  /** Any thread may call it. Each tick adds the positions from {@code newGroups} to the watch. */
+  /** Any thread may call it. Each tick adds the new groups of {@code selection} to the watch. */
   CompletableFuture<Response> openWatch(
-      Cursor cursor,
-      EffectFilter filter,
-      Supplier<List<Position>> newGroups,
-      Consumer<ZoneMoveEvent> eventCheck) {
+      Cursor cursor, EffectFilter filter, GroupSelection selection) {
     return CompletableFuture.completedFuture(cursor)
-        .thenComposeAsync(start -> addWatch(start, filter, newGroups, eventCheck), eventLoop);
+        .thenComposeAsync(start -> addWatch(start, filter, selection), eventLoop);
   }
 
   /**
@@ -121,32 +114,43 @@ final class WatchHub {
   }
 
   private CompletableFuture<Response> addWatch(
-      Cursor cursor,
-      EffectFilter filter,
-      Supplier<List<Position>> newGroups,
-      Consumer<ZoneMoveEvent> eventCheck) {
+      Cursor cursor, EffectFilter filter, GroupSelection selection) {
     if (stopCause != null) {
       throw stopCause;
     }
     if (watches.size() == MAX_WATCHES) {
       evictBlockedWatch();
     }
-    var watch = new Watch(eventLoop, filter, newGroups, eventCheck, this::getFeeds);
+    var watch = new Watch(eventLoop, filter, selection, this::getFeeds);
     watches.add(watch);
     watch.getClosure().thenRun(() -> watches.remove(watch));
     if (cursor.positions().isEmpty()) {
-      List<CompletableFuture<Position>> heads =
-          cursor.groups().stream().map(group -> getFeeds(group).readHead()).toList();
-      for (CompletableFuture<Position> head : heads) {
-        head.whenComplete(
-            (_, failure) -> Optional.ofNullable(failure).ifPresent(watch::endWithFailure));
-      }
-      CompletableFuture.allOf(heads.toArray(CompletableFuture<?>[]::new))
-          .thenRun(() -> watch.followGroups(heads.stream().map(CompletableFuture::join).toList()));
+      CompletableFuture.completedFuture(selection)
+          .thenCompose(_ -> selection.readHeads(group -> readHead(watch, group)))
+          .thenAcceptAsync(watch::followGroups, eventLoop)
+          .whenCompleteAsync((_, failure) -> endIfFailed(watch, failure), eventLoop);
     } else {
       watch.followGroups(cursor.positions());
     }
     return watch.getResponse();
+  }
+
+  /** Any thread may call it. A failure ends {@code watch} without waiting for its other groups. */
+  private CompletableFuture<Position> readHead(Watch watch, int group) {
+    return CompletableFuture.completedFuture(group)
+        .thenComposeAsync(
+            _ ->
+                stopCause == null
+                    ? getFeeds(group).readHead()
+                    : CompletableFuture.<Position>failedFuture(stopCause),
+            eventLoop)
+        .whenCompleteAsync((_, failure) -> endIfFailed(watch, failure), eventLoop);
+  }
+
+  private static void endIfFailed(Watch watch, @Nullable Throwable failure) {
+    if (failure != null) {
+      watch.endWithFailure(failure);
+    }
   }
 
   private void evictBlockedWatch() {

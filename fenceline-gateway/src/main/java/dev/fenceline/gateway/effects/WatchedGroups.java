@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -23,16 +24,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the groups of one watch, and follows changes of the configuration. */
-final class WatchedGroups {
+final class WatchedGroups implements GroupSelection {
   private final Supplier<ClusterConfig> currentConfig;
   private final Principal coordinator;
   private final String prefix;
+  private final IntFunction<CompletableFuture<Void>> learnChanges;
   private ClusterConfig config;
 
   /** The positions at which the watch has started each group, if it follows a snapshot. */
   private @Nullable SnapshotCursor snapshot;
 
-  WatchedGroups(Supplier<ClusterConfig> currentConfig, Principal coordinator, String prefix) {
+  /** {@code learnChanges} completes once the gateway has the changes that a group has applied. */
+  WatchedGroups(
+      Supplier<ClusterConfig> currentConfig,
+      Principal coordinator,
+      String prefix,
+      IntFunction<CompletableFuture<Void>> learnChanges) {
+    this.learnChanges = learnChanges;
     this.currentConfig = currentConfig;
     this.coordinator = coordinator;
     this.prefix = prefix;
@@ -44,13 +52,16 @@ final class WatchedGroups {
    * one of its groups, or miss a head, it first runs {@code learnChanges} in a selected group.
    * Every group has applied a move's start before its target has an effect.
    */
-  CompletableFuture<Cursor> resolveCursor(
-      String text, IntFunction<CompletableFuture<Void>> learnChanges) {
+  CompletableFuture<Cursor> resolveCursor(String text) {
     List<Integer> groups = listGroups();
     if (text.equals("now")) {
       groups.forEach(this::checkGrant);
     } else if (!Cursor.mayFollowChange(text, groups)) {
-      return CompletableFuture.completedFuture(parseCursor(text));
+      try {
+        return CompletableFuture.completedFuture(parseCursor(text));
+      } catch (MovedZoneStreams.UncoveredPrefixException _) {
+        // A missed move may have emptied the groups that the cursor lacks.
+      }
     }
     return learnChanges
         .apply(groups.getFirst())
@@ -69,6 +80,7 @@ final class WatchedGroups {
               config,
               new SnapshotCursor(cursor.snapshot().timestamp(), cursor.positions()),
               prefix);
+      MovedZoneStreams.checkCoverage(config, coordinator, extended, prefix);
       snapshot = extended;
       cursor =
           new Cursor(
@@ -97,8 +109,48 @@ final class WatchedGroups {
     return true;
   }
 
-  /** Returns the start of each group that the selection has gained since the last call. */
-  List<Position> pollNewGroups() {
+  /**
+   * A head past a zone's activation needs one past its seal, since only the activating block waits
+   * for the source. So this reads an open move's source after its target, and starts again if a
+   * move has begun meanwhile.
+   */
+  @Override
+  public CompletableFuture<List<Position>> readHeads(
+      IntFunction<CompletableFuture<Position>> readHead) {
+    List<Integer> groups = listGroups();
+    groups.forEach(this::checkGrant);
+    List<ZoneMove> moves = listMoves(config);
+    ZoneMove open =
+        moves.stream().filter(move -> move.state() == ZoneMove.State.OPEN).findAny().orElse(null);
+    Map<Integer, CompletableFuture<Position>> heads = new TreeMap<>();
+    if (open != null) {
+      CompletableFuture<Position> targetHead = readHead.apply(open.target());
+      heads.put(open.target(), targetHead);
+      heads.put(open.source(), targetHead.thenCompose(_ -> readHead.apply(open.source())));
+    }
+    groups.forEach(group -> heads.computeIfAbsent(group, readHead::apply));
+    return CompletableFuture.allOf(heads.values().toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> learnChanges.apply(groups.getFirst()))
+        .thenCompose(
+            _ -> {
+              ClusterConfig latest = currentConfig.get();
+              if (listMoves(latest).size() == moves.size()) {
+                return CompletableFuture.completedFuture(
+                    heads.values().stream().map(CompletableFuture::join).toList());
+              }
+              config = latest;
+              return readHeads(readHead);
+            });
+  }
+
+  @Override
+  public boolean isBeforeSeal(List<ZoneMoveEvent> events, List<Position> positions) {
+    events.forEach(this::checkActivation);
+    return MovedZoneStreams.isBeforeSeal(events, positions, config.getGeneration());
+  }
+
+  @Override
+  public List<Position> pollNewGroups() {
     ClusterConfig latest = currentConfig.get();
     if (latest.getGeneration() == config.getGeneration()) {
       return List.of();
@@ -107,6 +159,7 @@ final class WatchedGroups {
     if (earlier != null) {
       config = latest;
       SnapshotCursor extended = MovedZoneStreams.addTargets(config, earlier, prefix);
+      MovedZoneStreams.checkCoverage(config, coordinator, extended, prefix);
       snapshot = extended;
       List<Position> targets =
           extended.positions().stream()
@@ -132,7 +185,7 @@ final class WatchedGroups {
   /** Returns, for each group that the selection has gained, a position from before that. */
   private Map<Integer, Position> collectLaterStarts() {
     Map<Integer, Position> starts = new HashMap<>();
-    for (ZoneMove move : listMoves()) {
+    for (ZoneMove move : listMoves(config)) {
       starts.putIfAbsent(move.target(), MovedZoneStreams.getTargetStart(config, move));
     }
     for (int group : listOriginalGroups()) {
@@ -144,15 +197,16 @@ final class WatchedGroups {
     return starts;
   }
 
-  private List<ZoneMove> listMoves() {
-    return MovedZoneStreams.listMoves(config.getShardMap(), prefix).stream()
-        .filter(move -> config.isGranted(coordinator, move.getTerminal()))
+  private List<ZoneMove> listMoves(ClusterConfig known) {
+    return MovedZoneStreams.listMoves(known.getShardMap(), prefix).stream()
+        .filter(move -> known.isGranted(coordinator, move.getTerminal()))
         .toList();
   }
 
   /** A former owner stays in the list, because its blocks have the zone's earlier effects. */
   private List<Integer> listGroups() {
-    return Stream.concat(listOriginalGroups().stream(), listMoves().stream().map(ZoneMove::target))
+    return Stream.concat(
+            listOriginalGroups().stream(), listMoves(config).stream().map(ZoneMove::target))
         .distinct()
         .sorted()
         .toList();
@@ -165,7 +219,7 @@ final class WatchedGroups {
   void checkActivation(ZoneMoveEvent event) {
     Position seal = event.seal().orElse(null);
     if (seal != null
-        && listMoves().stream().anyMatch(move -> move.id() == event.moveId())
+        && listMoves(config).stream().anyMatch(move -> move.id() == event.moveId())
         && currentConfig.get().log().listRestores(seal.getGroup()).stream()
             .anyMatch(restore -> Restores.isLost(restore, seal.getEpoch(), seal.getSequence()))) {
       throw Problem.fromCode(

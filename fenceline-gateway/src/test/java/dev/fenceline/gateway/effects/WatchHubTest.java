@@ -57,6 +57,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,24 @@ class WatchHubTest {
     @Override
     public int getRepeatedResultCount() {
       return 0;
+    }
+  }
+
+  private static final class SingleGroup implements GroupSelection {
+    @Override
+    public CompletableFuture<List<Position>> readHeads(
+        IntFunction<CompletableFuture<Position>> readHead) {
+      return readHead.apply(0).thenApply(List::of);
+    }
+
+    @Override
+    public List<Position> pollNewGroups() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isBeforeSeal(List<ZoneMoveEvent> events, List<Position> positions) {
+      return false;
     }
   }
 
@@ -201,8 +220,7 @@ class WatchHubTest {
                   Map.of(),
                   _ -> false),
               new EffectFilter("", null),
-              List::of,
-              _ -> {});
+              new SingleGroup());
         });
     server =
         new HttpServer(

@@ -20,9 +20,12 @@ import dev.fenceline.protocol.wire.ZoneMoveStart;
 import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +40,10 @@ final class WatchedGroupsTest {
   @TempDir Path root;
   private ClusterDirectory directory;
   private ClusterConfig config;
+  private CompletableFuture<Void> barrier = CompletableFuture.allOf();
+
+  /** The head queries that have started, by group. */
+  private final Map<Integer, CompletableFuture<Position>> headQueries = new TreeMap<>();
 
   @Test
   void followsAGroupOfTheSnapshotForATerminalThatItLacks() throws IOException {
@@ -90,8 +97,10 @@ final class WatchedGroupsTest {
     Position target = Position.parseText("2:70");
     assertThat(open.pollNewGroups()).containsExactly(target);
     assertThat(selectGroups("T01/").parseCursor("0:1,1:1").positions()).hasSize(3).contains(target);
-    assertThat(selectGroups("T01/").parseCursor("0:1@9").positions()).hasSize(2).contains(target);
-    assertThat(selectGroups("T01/").parseCursor("0:1@10").groups()).containsExactly(0);
+    assertThat(selectGroups("T01/").parseCursor("0:1,1:1@9").positions())
+        .hasSize(3)
+        .contains(target);
+    assertThat(selectGroups("T01/").parseCursor("1:1,2:80@10").groups()).containsExactly(1, 2);
     assertThat(selectGroups("T02/").parseCursor("start").groups()).containsExactly(2, 3);
   }
 
@@ -100,8 +109,8 @@ final class WatchedGroupsTest {
   @ValueSource(strings = {"now", "0:1,1:1,2:1", "0:1,1:1,2:1@5"})
   void learnsAMissedMoveBeforeItResolvesACursor(String text) throws IOException {
     createCluster("T01", "T02");
-    var barrier = new CompletableFuture<Void>();
-    CompletableFuture<Cursor> cursor = selectGroups("T01/").resolveCursor(text, _ -> barrier);
+    barrier = new CompletableFuture<Void>();
+    CompletableFuture<Cursor> cursor = selectGroups("T01/").resolveCursor(text);
     assertThat(cursor).isNotDone();
     applyChange(
         MembershipChange.newBuilder()
@@ -109,15 +118,14 @@ final class WatchedGroupsTest {
     barrier.complete(null);
 
     assertThat(cursor.join().groups()).containsExactly(0, 1, 2);
-    assertThat(selectGroups("T01/").resolveCursor("0:1,1:1", _ -> new CompletableFuture<>()))
-        .isCompleted();
+    barrier = new CompletableFuture<>();
+    assertThat(selectGroups("T01/").resolveCursor("0:1,1:1")).isCompleted();
   }
 
   @Test
   void refusesASnapshotCursorOfOtherGroupsOnceItsConfigurationIsCurrent() throws IOException {
     createCluster("T01", "T02");
-    assertThatThrownBy(
-            selectGroups("T01/").resolveCursor("3:1@5", _ -> CompletableFuture.allOf())::join)
+    assertThatThrownBy(selectGroups("T01/").resolveCursor("3:1@5")::join)
         .hasCauseInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("is of other groups");
   }
@@ -141,6 +149,118 @@ final class WatchedGroupsTest {
         .hasMessageContaining("open a new snapshot");
   }
 
+  @Test
+  void readsTheHeadOfAnOpenMovesSourceAfterThatOfItsTarget() throws IOException {
+    createCluster("T01", "T02");
+    startMove(0, 1);
+    var heads = selectGroups("T01/").readHeads(this::startHeadQuery);
+    assertThat(headQueries).containsOnlyKeys(1);
+
+    answerHeadQueries("1:50", "0:40");
+    assertThat(heads.join()).hasToString("[0:40, 1:50]");
+  }
+
+  @Test
+  void readsTheHeadsAgainIfAMoveHasStartedMeanwhile() throws IOException {
+    createCluster("T01", "T02");
+    barrier = new CompletableFuture<>();
+    var heads = selectGroups("T01/").readHeads(this::startHeadQuery);
+    answerHeadQueries("0:10", "1:50");
+    startMove(0, 1);
+    barrier.complete(null);
+    assertThat(heads).isNotDone();
+
+    answerHeadQueries("1:51", "0:40");
+    assertThat(heads.join()).hasToString("[0:40, 1:51]");
+  }
+
+  /** The zone moves from group 0 through group 2 to group 1. */
+  @Test
+  void holdsAnActivationUntilItFollowsTheSourceOfThatMove() throws IOException {
+    createCluster("T01", "T02");
+    WatchedGroups groups = selectGroups("T01/");
+    List<Position> positions = new ArrayList<>(groups.parseCursor("0:1,1:1").positions());
+    var seal = Optional.of(Position.parseText("2:90"));
+    var events = List.of(new ZoneMoveEvent(3, ZoneMoveEvent.Kind.ACTIVATED, seal));
+    assertThat(groups.isBeforeSeal(events, positions)).isTrue();
+
+    completeMove(startMove(0, 2), 9);
+    startMove(2, 1);
+    positions.addAll(groups.pollNewGroups());
+    assertThat(groups.isBeforeSeal(events, positions)).isTrue();
+    positions.set(2, seal.orElseThrow());
+    assertThat(groups.isBeforeSeal(events, positions)).isFalse();
+  }
+
+  @Test
+  void refusesAPrefixThatIsWiderThanTheCursorOfASnapshot() throws IOException {
+    createCluster("T01", "T02");
+    assertThat(selectGroups("").resolveCursor("0:1@5").join().groups()).containsExactly(0);
+    assertMissingGroups("T01/", "0:1@5", "[1]");
+    assertMissingGroups("T0", "0:1,1:1@5", "[2, 3]");
+
+    completeMove(startMove(1, 0), 9);
+    assertMissingGroups("T01/", "0:1@5", "[1]");
+    assertThat(selectGroups("T01/").resolveCursor("0:1@10").join().groups()).containsExactly(0);
+  }
+
+  @Test
+  void acceptsASnapshotThatFollowsAMoveWhichTheGatewayHasMissed() throws IOException {
+    createCluster("T01", "T02");
+    barrier = new CompletableFuture<>();
+    CompletableFuture<Cursor> cursor = selectGroups("T01/").resolveCursor("0:1@10");
+    startMove(1, 0);
+    barrier.complete(null);
+
+    assertThat(cursor.join().groups()).containsExactly(0);
+  }
+
+  @Test
+  void endsTheStreamOfASnapshotWhosePrefixGainsAnotherGroup() throws IOException {
+    createCluster("T01", "T02");
+    WatchedGroups groups = selectGroups("T01");
+    groups.parseCursor("0:1,1:1@5");
+    var terminal = TerminalAddition.newBuilder().setName("T01b").addGroups(2).addCoordinators(0);
+    applyChange(MembershipChange.newBuilder().setTerminal(terminal));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(groups::pollNewGroups)
+        .withMessageContaining("also selects the groups [2]");
+  }
+
+  private void assertMissingGroups(String prefix, String cursor, String expectedGroups) {
+    assertThatThrownBy(selectGroups(prefix).resolveCursor(cursor)::join)
+        .hasCauseInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("also selects the groups " + expectedGroups);
+  }
+
+  private CompletableFuture<Position> startHeadQuery(int group) {
+    var query = new CompletableFuture<Position>();
+    headQueries.put(group, query);
+    return query;
+  }
+
+  private void answerHeadQueries(String... heads) {
+    for (String text : heads) {
+      Position head = Position.parseText(text);
+      Objects.requireNonNull(headQueries.remove(head.getGroup())).complete(head);
+    }
+  }
+
+  /** Starts a move of all zones of T01 in {@code source}, and returns its id. */
+  private int startMove(int source, int target) {
+    var start = ZoneMoveStart.newBuilder().setSelector("T01/*").setSource(source).setTarget(target);
+    applyChange(MembershipChange.newBuilder().setZoneMoveStart(start));
+    return config.getGeneration();
+  }
+
+  private void completeMove(int id, long sealTimestamp) {
+    var seal = ZoneSeal.newBuilder().setTimestamp(sealTimestamp);
+    applyChange(
+        MembershipChange.newBuilder()
+            .setZoneMoveEnd(ZoneMoveEnd.newBuilder().setMoveId(id).setSeal(seal)));
+  }
+
   private void applyChange(MembershipChange.Builder change) {
     config =
         MembershipChanges.applyChanges(
@@ -159,6 +279,6 @@ final class WatchedGroupsTest {
   }
 
   private WatchedGroups selectGroups(String prefix) {
-    return new WatchedGroups(() -> config, COORDINATOR, prefix);
+    return new WatchedGroups(() -> config, COORDINATOR, prefix, _ -> barrier);
   }
 }

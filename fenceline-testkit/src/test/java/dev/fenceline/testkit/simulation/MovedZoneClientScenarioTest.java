@@ -304,6 +304,19 @@ final class MovedZoneClientScenarioTest {
   }
 
   @Test
+  void endsAWatchWhosePrefixIsWiderThanItsSnapshot() {
+    SnapshotCursor cursor =
+        scenario
+            .awaitResult(getClient(0).openReadSnapshot(ResourceSelection.ofPrefix(ACCOUNT)))
+            .getCursor();
+    Watch watch = startReader().watchEffects(cursor, ZONE.substring(0, 1), (_, _) -> {});
+
+    assertThatThrownBy(() -> scenario.awaitResult(watch.getTermination()))
+        .hasRootCauseInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("also selects the groups [1]");
+  }
+
+  @Test
   void sealsWithinTheFreezeBesideAnExecutor() {
     startCluster(1);
     startExecutor(

@@ -1,0 +1,10 @@
+# A watch silently omitted the groups that its snapshot lacked
+
+**Found by** a model-run tester, from reading. The cursor of one zone's snapshot with the prefix of a whole terminal gave a stream of one group, and no error.
+
+**Cause.** Both the gateway and `SnapshotWatch` took the groups from the cursor alone.
+
+**Fix.** `MovedZoneStreams.checkCoverage` refuses a prefix that selects another group, at the start and after each membership change. Adding that group is impossible, since the cursor has no position for it.
+An outdated reader would refuse a valid cursor after a move that has emptied a group, so it first learns a quorum's changes. An empty prefix still means all effects of the cursor's groups.
+
+**Tests.** `WatchedGroupsTest.refusesAPrefixThatIsWiderThanTheCursorOfASnapshot` and the two after it, and `MovedZoneClientScenarioTest.endsAWatchWhosePrefixIsWiderThanItsSnapshot`.
