@@ -83,7 +83,7 @@ public final class BerthPlanner {
         "COMMITTED; the balance is " + client.readResource(ACCOUNT).join().balance());
     // A later decision may have moved the booking, so the current leases come from a snapshot.
     for (ReadSnapshot.HeldLease lease :
-        openBerths(client).listLeasesByHolder(id.name()).join().items()) {
+        openBerths(client).listLeasesByHolder(formatHolder(id)).join().items()) {
       System.out.println(
           id.name() + " has " + formatSlot(new Slot(lease.resource(), lease.start())));
     }
@@ -97,7 +97,8 @@ public final class BerthPlanner {
       System.out.println("No berth has a free window within " + HORIZON.toDays() + " days.");
       return false;
     }
-    List<Branch> branches = slots.stream().map(slot -> createBranch(slot, id.name())).toList();
+    List<Branch> branches =
+        slots.stream().map(slot -> createBranch(slot, formatHolder(id))).toList();
     try (Decision decision = client.launch(id, branches)) {
       // The branches run on the replicas while the planner evaluates them.
       List<Speculation> speculations = new ArrayList<>(decision.awaitSpeculations().join());
@@ -173,7 +174,7 @@ public final class BerthPlanner {
         .forEach(effect -> System.out.println("changed by a later decision: " + effect.resource()));
     // The compensation does not cover a lease that a later decision has moved or extended.
     return compensation.status() == Compensation.Status.REVERSED
-        && releaseLeases(client, id.name());
+        && releaseLeases(client, formatHolder(id));
   }
 
   /** Releases the current leases of {@code call}, and returns whether that has committed. */
@@ -200,6 +201,11 @@ public final class BerthPlanner {
             System.out.println(
                 (isCommitted ? "released: " : "release not confirmed: ") + release.resource()));
     return isCommitted;
+  }
+
+  /** A name is unique only within its home, but a call's leases can move to any terminal. */
+  private static String formatHolder(DecisionId id) {
+    return id.name() + "@" + id.home();
   }
 
   private static String formatSlot(Slot slot) {

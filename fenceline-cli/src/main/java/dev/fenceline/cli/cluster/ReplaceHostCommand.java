@@ -69,7 +69,8 @@ final class ReplaceHostCommand implements Callable<Integer> {
 
   @Option(
       names = "--discard-data",
-      description = "Replace a host that still answers, because it is compromised.")
+      description =
+          "Replace a compromised host, also if it still answers, and revoke its named tokens.")
   boolean discardsData;
 
   @Option(
@@ -136,6 +137,9 @@ final class ReplaceHostCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), exception.getMessage(), exception);
     }
     checkUsage(
+        !(discardsData && keepsKeys),
+        "--discard-data is for a compromised host, whose keys --keep-keys would leave valid");
+    checkUsage(
         timeoutMs > 0 && (waitSeconds == null || waitSeconds >= 0),
         "--timeout-ms must be positive, and --wait-seconds at least 0");
     checkUsage(
@@ -157,6 +161,9 @@ final class ReplaceHostCommand implements Callable<Integer> {
         unfinished.orElseGet(() -> createReplacement(session.getConfig()));
     List<Principal> unmoved = replacement.listUnmovedMembers(session.getConfig());
     checkMembers(session, replacement, unfinished.isPresent() ? unmoved : replacement.members());
+    if (discardsData) {
+      StolenTokens.revokeTokens(session.getDirectory(), unmoved, this::printLine);
+    }
     if (unfinished.isEmpty()) {
       replacement.retireBundles(session.getDirectory());
       ReplacedHosts.addHost(session.getDirectory(), oldHost);
@@ -277,7 +284,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
   }
 
   private void checkStopped(Principal member, boolean isRunning) {
-    if (isRunning && (keepsKeys || !discardsData)) {
+    if (isRunning && !discardsData) {
       throw new ConfigException(
           "%s is running on %s. Stop it, copy its data directory to the new host, and run this command again. If the host is compromised, pass --discard-data, without --keep-keys"
               .formatted(member, oldHost));

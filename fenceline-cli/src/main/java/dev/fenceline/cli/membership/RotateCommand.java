@@ -5,6 +5,7 @@ import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.admin.receipt.ReceiptDownload;
 import dev.fenceline.cli.Failures;
 import dev.fenceline.cli.cluster.LocalCluster;
+import dev.fenceline.cli.cluster.StolenTokens;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -28,7 +29,7 @@ final class RotateCommand extends MemberChangeCommand {
   @Option(
       names = "--discard-data",
       description =
-          "Move a replica that still answers without its data, because its host is compromised.")
+          "The host is compromised: move a replica that still answers without its data, or revoke a coordinator's named tokens.")
   boolean discardsData;
 
   @Option(
@@ -141,6 +142,9 @@ final class RotateCommand extends MemberChangeCommand {
                 .formatted(principal, member.host()));
       }
       cluster.stopMember(principal);
+    }
+    if (discardsData) {
+      StolenTokens.revokeTokens(session.getDirectory(), List.of(principal), this::printLine);
     }
     session.publishChange(change, secrets);
   }

@@ -95,7 +95,7 @@ class ReplaceHostIT {
     destroyHost(LEDGER_HOST);
     assertThat(completeReplacement(LEDGER_HOST, "127.0.0.32")).contains("consumer-0: ready");
     destroyHost(GATEWAY_HOST);
-    assertThat(completeReplacement(GATEWAY_HOST, GATEWAY_HOST)).contains("coordinator-0: ready");
+    checkRevocationOfStolenTokens();
     assertThat(readConfig().log().isRetired(original.getPublicKey(Principal.ofCoordinator(0))))
         .isTrue();
 
@@ -112,6 +112,22 @@ class ReplaceHostIT {
     assertThat(peer.reloadFiles().getConfig()).isEqualTo(readConfig());
     assertThat(readConfig().getMember(leader).site()).isEqualTo("s9");
     checkGroupAdditionRefusesReplacedHosts(leaderHost, LEDGER_HOST);
+  }
+
+  private void checkRevocationOfStolenTokens() throws IOException {
+    String stolen = "\"stolen\": {\"access\": \"write\", \"token\": \"stolen-0123456789abcdef\"}";
+    ClusterDirectory operator = ClusterDirectory.open(root.resolve("operator"));
+    Path peerFile = operator.getNamedTokensFile(Principal.ofCoordinator(1));
+    Files.writeString(operator.getNamedTokensFile(Principal.ofCoordinator(0)), "{" + stolen + "}");
+    Files.writeString(peerFile, "{" + stolen + "," + stolen.replace("stolen", "own") + "}");
+
+    assertThat(completeReplacement(GATEWAY_HOST, GATEWAY_HOST, "--discard-data"))
+        .contains("coordinator-0: ready", "coordinator-1 accepts the stolen tokens [stolen]")
+        .doesNotContain("0123456789abcdef");
+    Path installedFile =
+        hosts.get(GATEWAY_HOST).getDirectory().getNamedTokensFile(Principal.ofCoordinator(0));
+    assertThat(installedFile).hasContent("{}");
+    assertThat(peerFile).content().contains("own-0123456789abcdef").doesNotContain("stolen");
   }
 
   private void checkGroupAdditionRefusesReplacedHosts(String... replacedHosts) throws IOException {
@@ -172,11 +188,14 @@ class ReplaceHostIT {
   }
 
   /** Runs the command, and installs the bundle while it waits. */
-  private String completeReplacement(String oldHost, String newHost) throws IOException {
+  private String completeReplacement(String oldHost, String newHost, String... options)
+      throws IOException {
+    String[] allOptions =
+        Stream.concat(Stream.of("--wait-seconds=" + TIMEOUT.toSeconds()), Stream.of(options))
+            .toArray(String[]::new);
     var command =
         CompletableFuture.supplyAsync(
-            () -> replaceHost(oldHost, newHost, "--wait-seconds=" + TIMEOUT.toSeconds()),
-            Thread.ofPlatform()::start);
+            () -> replaceHost(oldHost, newHost, allOptions), Thread.ofPlatform()::start);
     await()
         .atMost(TIMEOUT)
         .until(

@@ -44,12 +44,14 @@ public final class Credentials implements AutoCloseable {
       Path tokenFile, Path defaultNamedFile, Options options, PrometheusRegistry registry) {
     defaultToken =
         new ReloadedValue<>(
-            List.of(tokenFile), texts -> TokenFiles.parseDefaultToken(texts.getFirst()), null);
+            List.of(tokenFile),
+            (texts, previous) -> TokenFiles.parseDefaultToken(texts.getFirst(), previous != null),
+            null);
     Path namedFile = options.namedTokens();
     namedTokens =
         new ReloadedValue<>(
             List.of(namedFile != null ? namedFile : defaultNamedFile),
-            texts -> TokenFiles.parseNamedTokens(texts.getFirst()),
+            (texts, _) -> TokenFiles.parseNamedTokens(texts.getFirst()),
             namedFile != null ? null : List.of());
     tokens = TokenFiles.combineTokens(defaultToken.getValue(), namedTokens.getValue());
     valuesByLabel.put("token", defaultToken);
@@ -103,7 +105,8 @@ public final class Credentials implements AutoCloseable {
     var certificate =
         new ReloadedValue<ServerCertificate>(
             List.of(chainFile, keyFile != null ? keyFile : chainFile),
-            texts -> ServerCertificate.parsePem(texts.getFirst(), texts.getLast()),
+            (texts, previous) ->
+                ServerCertificate.parsePem(texts.getFirst(), texts.getLast(), previous),
             null);
     GaugeWithCallback.builder()
         .name("fenceline_gateway_certificate_expiry_timestamp_seconds")

@@ -8,7 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +22,7 @@ final class ReloadedValue<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReloadedValue.class);
 
   private final List<Path> files;
-  private final Function<List<String>, T> parser;
+  private final BiFunction<List<String>, @Nullable T, T> parser;
 
   /** Null until the files have existed. */
   private @Nullable List<String> loadedTexts;
@@ -34,16 +34,18 @@ final class ReloadedValue<T> {
   /**
    * Throws {@link ConfigException} unless the files are valid.
    *
+   * @param parser also gets the value in use, which is null at the start
    * @param absentValue if not null, the value until the files exist
    */
-  ReloadedValue(List<Path> files, Function<List<String>, T> parser, @Nullable T absentValue) {
+  ReloadedValue(
+      List<Path> files, BiFunction<List<String>, @Nullable T, T> parser, @Nullable T absentValue) {
     this.files = files;
     this.parser = parser;
     if (absentValue != null && areFilesAbsent()) {
       value = absentValue;
     } else {
       List<String> texts = readTexts();
-      value = parseTexts(texts);
+      value = parseTexts(texts, null);
       loadedTexts = texts;
     }
   }
@@ -69,7 +71,7 @@ final class ReloadedValue<T> {
         return;
       }
       if (!texts.equals(loadedTexts)) {
-        value = parseTexts(texts);
+        value = parseTexts(texts, value);
         loadedTexts = texts;
         LOGGER.info("Reloaded {}", formatFiles());
       }
@@ -91,8 +93,11 @@ final class ReloadedValue<T> {
     List<String> texts = new ArrayList<>();
     for (Path file : files) {
       try {
-        texts.add(
-            new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replace("\uFEFF", ""));
+        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        if (text.indexOf(0) >= 0) {
+          throw new ConfigException(file + " has zero bytes, as in UTF-16; save it as UTF-8 text");
+        }
+        texts.add(text.replace("\uFEFF", ""));
       } catch (NoSuchFileException _) {
         throw new ConfigException(file + " does not exist");
       } catch (IOException exception) {
@@ -102,9 +107,9 @@ final class ReloadedValue<T> {
     return texts;
   }
 
-  private T parseTexts(List<String> texts) {
+  private T parseTexts(List<String> texts, @Nullable T previous) {
     try {
-      return parser.apply(texts);
+      return parser.apply(texts, previous);
     } catch (RuntimeException exception) {
       throw new ConfigException(formatFiles() + ": " + exception.getMessage());
     }

@@ -12,7 +12,9 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
@@ -24,26 +26,49 @@ import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
+import org.jspecify.annotations.Nullable;
 
 /** A certificate chain with its private key, ready for TLS connections. */
-record ServerCertificate(SslContext context, Instant expiryTime) {
+record ServerCertificate(SslContext context, Instant expiryTime, boolean hasIntermediate) {
   /** Both texts may hold further PEM blocks, so they can be the same file. */
-  static ServerCertificate parsePem(String chainText, String keyText) {
+  static ServerCertificate parsePem(
+      String chainText, String keyText, @Nullable ServerCertificate previous) {
     try {
       List<X509Certificate> chain = parseChain(chainText);
       X509Certificate leaf = chain.getFirst();
+      checkValidity(leaf);
+      if (previous != null && previous.hasIntermediate && chain.size() == 1 && !isRoot(leaf)) {
+        throw new IllegalArgumentException(
+            "the chain may be incomplete: unlike the one in use, it ends after its first certificate; append the certificate of "
+                + leaf.getIssuerX500Principal());
+      }
       return new ServerCertificate(
           SslContextBuilder.forServer(parseKey(keyText, leaf.getPublicKey()), chain)
               .sslProvider(SslProvider.OPENSSL)
               .protocols("TLSv1.3", "TLSv1.2")
               .build(),
-          leaf.getNotAfter().toInstant());
+          leaf.getNotAfter().toInstant(),
+          chain.size() > 1 && !isRoot(chain.get(1)));
     } catch (IOException | GeneralSecurityException | DecoderException exception) {
       throw new IllegalArgumentException(
           "the PEM data is incomplete or invalid, or the key does not match the first certificate: "
               + exception.getMessage(),
           exception);
     }
+  }
+
+  private static void checkValidity(X509Certificate leaf) {
+    try {
+      leaf.checkValidity();
+    } catch (CertificateExpiredException | CertificateNotYetValidException _) {
+      throw new IllegalArgumentException(
+          "the first certificate is valid only from %s to %s"
+              .formatted(leaf.getNotBefore().toInstant(), leaf.getNotAfter().toInstant()));
+    }
+  }
+
+  private static boolean isRoot(X509Certificate certificate) {
+    return certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
   }
 
   private static List<X509Certificate> parseChain(String text)

@@ -17,12 +17,19 @@ import java.util.Map;
 /** Parses the coordinator's token and the file of named tokens. No error quotes a secret. */
 final class TokenFiles {
   private static final int MIN_SECRET_LENGTH = 16;
+  private static final int GENERATED_SECRET_LENGTH = 64;
   private static final Map<String, Access> ACCESS_BY_NAME =
       Map.of("metrics", Access.METRICS, "read", Access.READ, "write", Access.WRITE);
 
   private TokenFiles() {}
 
-  static Token parseDefaultToken(String text) {
+  /** A part of a token is valid too, so with {@code isReload} the text must show its end. */
+  static Token parseDefaultToken(String text, boolean isReload) {
+    if (isReload && !text.endsWith("\n") && text.length() != GENERATED_SECRET_LENGTH) {
+      throw new IllegalArgumentException(
+          "the token may be incomplete: it lacks a final newline, and has %d characters instead of %d"
+              .formatted(text.length(), GENERATED_SECRET_LENGTH));
+    }
     return createToken(Tokens.DEFAULT_NAME, Access.WRITE, text.strip());
   }
 

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,7 +70,7 @@ class CredentialsTest {
 
     Files.delete(namedFile);
     Files.writeString(namedFile, "{}");
-    Files.writeString(tokenFile, SECRET);
+    Files.writeString(tokenFile, SECRET + "\n");
     assertThat(pollFailures(credentials)).isEmpty();
     assertThat(credentials.getTokens()).isEqualTo(Tokens.ofDefault(SECRET));
   }
@@ -77,9 +78,76 @@ class CredentialsTest {
   @Test
   void ignoresContentThatOnlyOnePollHasRead() throws IOException {
     Credentials credentials = loadCredentials(Credentials.Options.DEFAULTS);
-    Files.writeString(tokenFile, SECRET.substring(0, 18));
+    Files.writeString(tokenFile, SECRET.substring(0, 18) + "\n");
     credentials.pollFiles();
     assertThat(credentials.getTokens()).isEqualTo(Tokens.ofDefault(DEFAULT_SECRET));
+  }
+
+  @Test
+  void keepsTheDefaultTokenUntilItsReplacementIsComplete() throws IOException {
+    Credentials credentials = loadCredentials(Credentials.Options.DEFAULTS);
+    String secret = "0123456789abcdef".repeat(4);
+    for (int length = 0; length < secret.length(); length++) {
+      Files.writeString(tokenFile, secret.substring(0, length));
+      assertThat(pollFailures(credentials)).containsExactly("token");
+      assertThat(credentials.getTokens()).isEqualTo(Tokens.ofDefault(DEFAULT_SECRET));
+    }
+
+    Files.writeString(tokenFile, secret);
+    assertThat(pollFailures(credentials)).isEmpty();
+    assertThat(credentials.getTokens()).isEqualTo(Tokens.ofDefault(secret));
+  }
+
+  @Test
+  void namesTheEncodingOfAUtf16File() throws IOException {
+    Files.writeString(namedFile, "\uFEFF" + NAMED_TOKENS, StandardCharsets.UTF_16LE);
+    assertThatThrownBy(() -> loadCredentials(Credentials.Options.DEFAULTS))
+        .hasMessageContainingAll(namedFile.toString(), "UTF-16");
+  }
+
+  @Test
+  void keepsAValidCertificateInsteadOfAnExpiredOne() throws Exception {
+    TestCertificates.writeFiles(directory, EC_KEY_COMMAND);
+    var options = new Credentials.Options(null, chainFile, keyFile);
+    Credentials credentials = loadCredentials(options);
+    SslContext expected = credentials.getTlsContext();
+    TestCertificates.runScript(
+        directory,
+        """
+        printf '[ca]\\ndefault_ca=ca\\ndatabase=index\\nrand_serial=yes\\ndefault_md=sha256\\npolicy=policy\\n[policy]\\nCN=supplied\\n' > ca.conf
+        touch index && openssl req -new -key tls.key -subj /CN=test -out tls.csr &&
+        openssl ca -batch -config ca.conf -selfsign -keyfile tls.key -outdir . -in tls.csr \
+          -startdate 20200101000000Z -enddate 20200201000000Z -out tls.crt
+        """);
+
+    assertThat(pollFailures(credentials)).containsExactly("tls");
+    assertThat(credentials.getTlsContext()).isSameAs(expected);
+    assertThatThrownBy(() -> loadCredentials(options))
+        .hasMessageContaining("valid only from 2020-01-01T00:00:00Z to 2020-02-01T00:00:00Z");
+  }
+
+  @Test
+  void keepsAChainUntilItsRenewalHasAnIntermediate() throws Exception {
+    TestCertificates.runScript(
+        directory,
+        """
+        issue() { name=$1; shift; openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 \
+          -nodes -subj /CN=$name -keyout $name.key -out $name.crt "$@"; }
+        issue root && issue issuer -CA root.crt -CAkey root.key &&
+        issue tls -CA issuer.crt -CAkey issuer.key
+        """);
+    String leaf = Files.readString(chainFile);
+    String chain = leaf + Files.readString(directory.resolve("issuer.crt"));
+    Files.writeString(chainFile, chain);
+    Credentials credentials = loadCredentials(new Credentials.Options(null, chainFile, keyFile));
+    SslContext expected = credentials.getTlsContext();
+
+    Files.writeString(chainFile, leaf);
+    assertThat(pollFailures(credentials)).containsExactly("tls");
+    assertThat(credentials.getTlsContext()).isSameAs(expected);
+    Files.writeString(chainFile, chain + "\n");
+    assertThat(pollFailures(credentials)).isEmpty();
+    assertThat(credentials.getTlsContext()).isNotSameAs(expected);
   }
 
   @ParameterizedTest

@@ -15,9 +15,13 @@ public final class TestCertificates {
   /** Writes tls.key with {@code keyCommand}, and a self-signed tls.crt. */
   static void writeFiles(Path directory, String keyCommand)
       throws IOException, InterruptedException {
-    String script =
+    runScript(
+        directory,
         "openssl %s > tls.key && openssl req -x509 -key tls.key -subj /CN=test -out tls.crt"
-            .formatted(keyCommand);
+            .formatted(keyCommand));
+  }
+
+  static void runScript(Path directory, String script) throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder("sh", "-c", script)
             .directory(directory.toFile())
@@ -32,7 +36,8 @@ public final class TestCertificates {
     writeFiles(directory, "ecparam -genkey -name prime256v1");
     return ServerCertificate.parsePem(
             Files.readString(directory.resolve("tls.crt")),
-            Files.readString(directory.resolve("tls.key")))
+            Files.readString(directory.resolve("tls.key")),
+            null)
         .context();
   }
 }

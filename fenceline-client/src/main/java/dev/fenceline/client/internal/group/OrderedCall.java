@@ -65,7 +65,11 @@ public abstract class OrderedCall<T> extends PendingCall<T> {
   }
 
   private void onFailure(FencelineException failure, boolean isCertified) {
-    if (isCertified) {
+    // An earlier copy of an abort may have executed before the grant was withdrawn.
+    boolean mayHaveExecuted =
+        submission.request.hasAbort()
+            && failure.getCode() == FencelineException.Code.PERMISSION_DENIED;
+    if (isCertified && !mayHaveExecuted) {
       fail(failure);
     } else {
       interrupt(failure);

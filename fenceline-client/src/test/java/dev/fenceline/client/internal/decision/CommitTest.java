@@ -174,6 +174,14 @@ final class CommitTest extends ScriptedTestBase {
   }
 
   @Test
+  void reportsUnknownWhenAWithdrawnGrantHidesTheOutcomeOfAnAbort() {
+    var outcome = client.abort(ID);
+    refuseBatch(home, ErrorCode.PERMISSION_DENIED);
+
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
   void retriesABlockedBranchWithItsAgeProofInsteadOfALowerRank() {
     var outcome = startCommit(createBranch("a", 1), createBranch("b", 0));
 
