@@ -36,7 +36,7 @@ final class LedgerDirectoryTest {
 
   private static final StateCopier.Copy COPY =
       new StateCopier.Copy(
-          new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0, 0), Optional.empty());
+          new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0, 0, 0), Optional.empty());
   private static final long RESTART_EPOCH = 1_000;
 
   private LedgerDirectory ledgerDirectory;
@@ -144,7 +144,7 @@ final class LedgerDirectoryTest {
       long journalEpoch, int expectedOutageCount) throws IOException {
     var position = new Position(0, 300, journalEpoch, "");
     ledgerDirectory.installCopy(
-        new StateCopier.Copy(new StateCopy(position, List.of(), 1, 0, 0), Optional.empty()),
+        new StateCopier.Copy(new StateCopy(position, List.of(), 1, 0, 0, 0), Optional.empty()),
         List.of());
     FailoverState.Builder replicated = FailoverState.newBuilder().setRestartEpoch(RESTART_EPOCH);
     replicated

@@ -561,7 +561,8 @@ final class RestoredCommandsTest {
     ledger.close();
     directory = directory.resolveSibling("copy");
     var copy =
-        new StateCopy(BLOCKS.get(2).getPosition(), List.of(), maxCommitTimestamp, RESTART_EPOCH, 3);
+        new StateCopy(
+            BLOCKS.get(2).getPosition(), List.of(), maxCommitTimestamp, RESTART_EPOCH, 3, 0);
     GroupState state =
         GroupState.fromCopy(
             new StateCopier.Copy(copy, reservations), LedgerAssignment.getDefaultInstance());

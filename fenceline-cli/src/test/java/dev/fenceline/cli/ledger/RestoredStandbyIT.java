@@ -17,6 +17,7 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,13 +88,68 @@ final class RestoredStandbyIT {
     }
   }
 
+  @Test
+  void keepsAMovedZoneInAShardThatStartedFromACopy(@TempDir Path backups) throws Exception {
+    Principal copiedShard = Principal.ofConsumer(0);
+    try (var cluster = createCluster(2)) {
+      cluster.startWithoutGateway();
+      ClusterConfig config = cluster.getDirectory().getConfig();
+      String zone = config.getGroup("T01/quay-1") == 1 ? "T01/quay-1" : "T01/quay-2";
+      assertThat(config.getGroup(zone)).isOne();
+      postLedgerLine(zone, 100);
+      postLedgerLine(zone.equals("T01/quay-1") ? "T01/quay-2" : "T01/quay-1", 1);
+      Path backup = backups.resolve("backup");
+      runCommand("backup", "--directory", root, "--group=0", "--output", backup).getOutput();
+      runCommand("zone", "move", zone, "--to=0", "--directory", root).getOutput();
+      postLedgerLine(zone, 20);
+      cluster.stopMember(copiedShard);
+      runCommand("external", "copy-state", "--directory", root, "--index=0", "--group=0")
+          .getOutput();
+      cluster.start(List.of(copiedShard));
+      runCommand("cluster", "health", "--directory", root, "--timeout-seconds=60").getOutput();
+
+      restoreGroup(cluster, backup);
+      acceptRestore();
+      postLedgerLine(zone, 3);
+
+      try (var ledger = new LedgerClient(cluster.getDirectory(), Principal.OPERATOR, TIMEOUT)) {
+        cluster.kill(
+            ledger.listShards(0).stream().filter(shard -> !shard.equals(copiedShard)).toList());
+        var query = ResourceQuery.newBuilder().setResource(zone + "/account").build();
+        await().atMost(TIMEOUT).until(() -> ledger.readResource(query).join().getVersion() == 3);
+        assertThat(ledger.readResource(query).join().getBalance()).isEqualTo(123);
+        assertThat(ledger.readStatus(0).join().getViolationsList()).isEmpty();
+      }
+    }
+  }
+
+  private void postLedgerLine(String zone, long amount) {
+    try (var client = openPlanner()) {
+      var line = new Effect.PostLedgerLine(zone + "/account", amount, 0, "");
+      assertThat(
+              client
+                  .commit(client.createDecisionId(zone, "line-" + amount), List.of(Branch.of(line)))
+                  .join())
+          .isInstanceOf(Outcome.Committed.class);
+    }
+  }
+
+  private FencelineClient openPlanner() {
+    return FencelineClient.open(
+        root, Principal.ofCoordinator(0), ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
+  }
+
   private LocalCluster createCluster() throws Exception {
+    return createCluster(1);
+  }
+
+  private LocalCluster createCluster(int groupCount) throws Exception {
     runCommand(
             "cluster",
             "init",
             "--directory",
             root,
-            "--groups=1",
+            "--groups=" + groupCount,
             "--terminals=1",
             "--coordinators=1",
             "--base-port=0",
@@ -105,7 +161,10 @@ final class RestoredStandbyIT {
 
   private void restoreGroup(LocalCluster cluster, Path backup) throws Exception {
     ClusterConfig config = cluster.getDirectory().getConfig();
-    List<Principal> replicas = config.getPrincipals(Principal.Role.REPLICA);
+    List<Principal> replicas =
+        config.getPrincipals(Principal.Role.REPLICA).stream()
+            .filter(replica -> replica.group() == 0)
+            .toList();
     cluster.kill(replicas);
     for (Principal replica : replicas) {
       DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(replica));
@@ -143,8 +202,7 @@ final class RestoredStandbyIT {
 
   private CommandState commitAndAwaitCommand(String name) {
     Principal coordinator = Principal.ofCoordinator(0);
-    try (var client =
-            FencelineClient.open(root, coordinator, ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
+    try (var client = openPlanner();
         var ledger = new LedgerClient(ClusterDirectory.open(root), coordinator, TIMEOUT)) {
       List<Branch> branches = List.of(Branch.of(new Effect.ExternalCommand(CRANE, "lift")));
       var commit =

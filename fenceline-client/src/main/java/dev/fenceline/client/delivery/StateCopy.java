@@ -17,13 +17,16 @@ import java.util.List;
  * @param restartEpoch that of the group's last restore, or 0
  * @param maxRestoredTimestamp a later delivery with at most this commit timestamp can repeat a
  *     command that ran in the history that the restore lost; 0 if the group was never restored
+ * @param activatedMoveId the last zone move into the group that the copy includes, or 0. A restore
+ *     can repeat its pages and those of earlier moves, which the consumer must skip.
  */
 public record StateCopy(
     Position position,
     List<ResourceState> resources,
     long maxCommitTimestamp,
     long restartEpoch,
-    long maxRestoredTimestamp) {
+    long maxRestoredTimestamp,
+    int activatedMoveId) {
   /**
    * Reads the state of {@code group} into memory while the group keeps committing. It trusts no
    * single replica.

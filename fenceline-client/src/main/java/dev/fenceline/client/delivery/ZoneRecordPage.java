@@ -10,7 +10,7 @@ import java.util.List;
  *
  * <p>Page 0 replaces the zone's leases, windows and balances. The state is exact once the zone is
  * {@link ZoneMoveEvent.Kind#ACTIVATED}. A restore can repeat pages, so skip those of an activated
- * move, and a known index above 0.
+ * move or through {@link StateCopy#activatedMoveId}, and a known index above 0.
  *
  * @param resources in order; a resource can occur repeatedly, also in later pages
  */

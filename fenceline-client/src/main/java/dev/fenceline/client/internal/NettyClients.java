@@ -161,8 +161,7 @@ public final class NettyClients {
     try (FencelineClient client =
             openClient(root, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
         EffectConsumer consumer = EffectConsumer.open(root, principal)) {
-      return new StateCopier(consumer, client.getOperations(), group, timeout, timeQuery)
-          .copyState();
+      return new StateCopier(consumer, client, group, timeout, timeQuery).copyState();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.fenceline.client.stream;
 
 import dev.fenceline.client.ClusterOperations;
+import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.delivery.DeliveredBranch;
@@ -11,6 +12,7 @@ import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.BlockedWindow;
@@ -22,6 +24,8 @@ import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceListQuery;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.protocol.wire.RestoredReservations;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,7 +89,7 @@ public final class StateCopier {
   }
 
   private final EffectConsumer consumer;
-  private final ClusterOperations operations;
+  private final FencelineClient client;
   private final int group;
   private final Duration timeout;
   private final GroupTimeQuery timeQuery;
@@ -94,12 +98,12 @@ public final class StateCopier {
 
   public StateCopier(
       EffectConsumer consumer,
-      ClusterOperations operations,
+      FencelineClient client,
       int group,
       Duration timeout,
       GroupTimeQuery timeQuery) {
     this.consumer = consumer;
-    this.operations = operations;
+    this.client = client;
     this.group = group;
     this.timeout = timeout;
     this.timeQuery = timeQuery;
@@ -116,7 +120,7 @@ public final class StateCopier {
     if (consumer.readCertifiedHead(group, timeout).join().getSequence() == 0) {
       // Until its first block, a group has rules version 1, which refuses the queries below.
       return new Copy(
-          new StateCopy(Position.createStart(group), List.of(), 0, 0, 0), Optional.empty());
+          new StateCopy(Position.createStart(group), List.of(), 0, 0, 0, 0), Optional.empty());
     }
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
@@ -139,6 +143,7 @@ public final class StateCopier {
             consumer.readCertifiedHead(group, timeout).join(),
             timeout,
             this::replayDelivery);
+    int activatedMoveId = readActivatedMoveId(end);
     GroupTimeAnswer time = readTime();
     if (time.getRestartEpoch() != restartEpoch) {
       throw new CompletionException(
@@ -163,10 +168,36 @@ public final class StateCopier {
             List.copyOf(states),
             time.getTimestamp(),
             restartEpoch,
-            getMaxRestoredTimestamp(group, time)),
+            getMaxRestoredTimestamp(group, time),
+            activatedMoveId),
         time.hasRestoredReservations()
             ? Optional.of(time.getRestoredReservations())
             : Optional.empty());
+  }
+
+  /**
+   * Returns the last move that the group has activated through {@code end}, or 0. The replicas have
+   * sent their membership changes before their answers, so the client knows that move.
+   */
+  private int readActivatedMoveId(Position end) {
+    List<ZoneMove> moves = client.getConfig().getShardMap().moves();
+    for (int index = moves.size() - 1; index >= 0; index--) {
+      ZoneMove move = moves.get(index);
+      if (move.target() == group && move.state() != ZoneMove.State.CANCELLED) {
+        long sequence = inspectMove(move).getActivationSequence();
+        if (sequence > 0 && sequence <= end.getSequence()) {
+          return move.id();
+        }
+      }
+    }
+    return 0;
+  }
+
+  private ZoneMoveStatus inspectMove(ZoneMove move) {
+    var step = ZoneMoveRequest.newBuilder().setMoveId(move.id()).setInspect(true).build();
+    return StreamBlock.parseResult(
+            client.getOperations().submitZoneMoveStep(group, step).join().getIncluded().getResult())
+        .getZoneMove();
   }
 
   /**
@@ -265,7 +296,8 @@ public final class StateCopier {
   }
 
   private CompletableFuture<Answer> runQuery(Query.Builder query) {
-    return operations
+    return client
+        .getOperations()
         .runQuery(group, query.build())
         .thenApply(ClusterOperations.QueryResult::answer);
   }

@@ -84,6 +84,9 @@ public final class GroupState implements AutoCloseable {
     state.status.setAssignment(assignment);
     copy.resources().forEach(state.resources::addCopiedResource);
     state.status.setSequence(copy.position().getSequence()).setPosition(copy.position().toString());
+    if (copy.activatedMoveId() > 0) {
+      state.status.getZoneImportBuilder().setActivatedMoveId(copy.activatedMoveId());
+    }
     state.recoveries.addRecovery(
         LedgerRecovery.newBuilder()
             .setThroughSequence(copy.position().getSequence())

@@ -1,0 +1,15 @@
+# A restore rewound a moved zone in a shard that started from a state copy (backups/4)
+
+**Found by** a model-run tester, on real processes. A zone moved into a group and got another commit. One shard then ran `external copy-state`, and the group was restored from a backup before the move.
+That shard served the zone as it was at the move, and reported itself healthy.
+
+**Cause.** The acceptance repeats the move's pages, and then the lost commits. A consumer skips the pages of the moves that it has seen activated, and the stream omits the commits before its position.
+A copy named no move, so its consumer applied the pages and skipped the commits. An application that started from `StateCopy` had no way to do better.
+
+**Fix.** `StateCopy.activatedMoveId` names the last move that the group activated through the copy's position. The copier asks the group with a certified `inspect`, since the membership log can be ahead of the group.
+
+Omitting the pages in the stream would need no field, but is wrong: a consumer whose position precedes the move gets them in the same repeated blocks, and needs them.
+
+**Limit.** A copy that 0.3.0 made has no such id. Repeat `copy-state` on that shard.
+
+**Test.** `RestoredStandbyIT.keepsAMovedZoneInAShardThatStartedFromACopy`.
