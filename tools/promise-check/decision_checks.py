@@ -19,6 +19,7 @@ OUTCOME_FIELDS = ("outcome", "branch_id", "commit_timestamp")
 EXPECTED_ERRORS = {
     ("commands", 404, "NO_SUCH_COMMAND"),
     ("commands", 409, "NOT_COMMITTED"),
+    ("commands", 409, "NO_OUTCOME"),
     ("lost_stream", 409, "COMMITS_LOST"),
 }
 

@@ -1,5 +1,6 @@
 package dev.fenceline.client;
 
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Evidence;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Calls for operators, consumers and tools. Futures fail with {@link FencelineException}. */
 public interface ClusterOperations {
@@ -51,6 +53,12 @@ public interface ClusterOperations {
 
   /** Like {@link #runQuery}, in the group that serves a zone or resource. It follows a move. */
   CompletableFuture<QueryResult> runQueryAtOwner(String zoneOrResource, Query query);
+
+  /**
+   * Passes the current configuration and each later one to {@code listener}, which must not block.
+   * Concurrent calls can be out of order. Run the result to remove the listener.
+   */
+  Runnable followConfig(Consumer<ClusterConfig> listener);
 
   /** Distrusts the group that valid evidence names, and sends the evidence to its replicas. */
   void reportEvidence(Evidence evidence);

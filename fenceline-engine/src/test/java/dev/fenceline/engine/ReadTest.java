@@ -151,6 +151,30 @@ class ReadTest {
   }
 
   @Test
+  void namesTheBlockOfACommandInAPartsThirdResult() {
+    List<Attempt> blockers =
+        List.of(
+            cluster.createAttempt(postLine(BERTH, 1)), cluster.createAttempt(postLine(CRANE, 1)));
+    blockers.forEach(blocker -> cluster.reserveAttempt(1, blocker));
+    Attempt attempt =
+        cluster.createAttempt(
+            postLine(BERTH + "-2", 1),
+            postLine(BERTH, 1),
+            new Effect.ExternalCommand(CRANE, "lift"));
+    cluster.finalizeVerdict(1, cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt)));
+    blockers.forEach(cluster::cancelAttempt);
+
+    Query.Builder query = Query.newBuilder().setAppliedEffects(attempt.getDecision());
+    List<Long> sequences =
+        Stream.of(BERTH + "-2", BERTH, CRANE)
+            .map(resource -> participant.readAnswer(query.setAppliedResource(resource)))
+            .map(answer -> answer.getAppliedEffects().getResourceSequence())
+            .toList();
+
+    assertThat(sequences).doesNotContain(0L).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
   void clearsBarriersWithoutWaitingForLaterReservations() throws RefusalException {
     Attempt earlier = cluster.createAttempt(acquireLease(BERTH, 0, 10));
     Reply verdict = cluster.commitAttempt(earlier, cluster.reserveAttempt(1, earlier));

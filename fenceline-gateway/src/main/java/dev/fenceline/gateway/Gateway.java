@@ -76,7 +76,6 @@ public final class Gateway implements AutoCloseable {
     ledger =
         new LedgerClient(
             directory, coordinator, ClientOptions.DEFAULTS.timeout(), client.getOperations());
-    node.execute(() -> ledger.followMembership(node.getEnvironment().membership()));
     Supplier<ClusterDirectory> currentDirectory = () -> directory.withConfig(client.getConfig());
     effectRoutes =
         new EffectRoutes(currentDirectory, coordinator, client.getOperations(), registry);

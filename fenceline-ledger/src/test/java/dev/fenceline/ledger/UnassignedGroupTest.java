@@ -69,7 +69,10 @@ class UnassignedGroupTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ClusterOperations.class},
-                (_, _, _) -> CompletableFuture.completedFuture(result));
+                (_, method, _) ->
+                    method.getName().equals("followConfig")
+                        ? (Runnable) () -> {}
+                        : CompletableFuture.completedFuture(result));
 
     try (var client =
         new LedgerClient(

@@ -6,6 +6,7 @@ import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
@@ -184,9 +185,9 @@ public final class DecisionCommand {
       if (waitMs < 0 || waitMs > Duration.ofDays(1).toMillis()) {
         throw new IllegalArgumentException("--wait-ms is " + waitMs + "; expected 0 to 86400000");
       }
-      if (!(client.readOutcome(getDecisionId(client)).join().orElse(null)
-          instanceof Outcome.Committed commit)) {
-        throw new IOException("the decision is not committed, so none of its commands has run");
+      DecisionLookup lookup = client.lookUpDecision(getDecisionId(client)).join();
+      if (!(lookup.outcome().orElse(null) instanceof Outcome.Committed commit)) {
+        throw new IOException(ResultJson.describeMissingCommit(lookup));
       }
       ClusterDirectory directory = directoryOption.open();
       try (var ledger =
@@ -198,7 +199,7 @@ public final class DecisionCommand {
               "the winning branch has no command on resource " + Names.quote(resource));
         }
         return printResult(
-            ResultJson.formatCommandAnswer(client.getConfig().getGroup(resource), answer),
+            ResultJson.formatCommandAnswer(answer),
             answer.getState() == CommandState.COMMAND_EXECUTED);
       }
     }

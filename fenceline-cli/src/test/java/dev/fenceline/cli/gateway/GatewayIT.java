@@ -467,6 +467,10 @@ class GatewayIT {
       assertThatThrownBy(() -> gateway.getJson(query + crane))
           .hasMessageContainingAll("status=404", "NO_SUCH_COMMAND");
     }
+    String undecided =
+        "/v1/decisions/commands" + formatQuery("no-outcome") + "&resource=" + cranes.get(0);
+    assertThatThrownBy(() -> gateway.getJson(undecided))
+        .hasMessageContainingAll("status=409", "NO_OUTCOME");
   }
 
   @Test

@@ -165,7 +165,10 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
                   planner.readCommandState("T01/quay/other", executed, executedTimestamp),
                   planner.readCommandState(ACCOUNT, line.toBuilder().setName("absent").build(), 1)))
           .map(answer -> answer.join().getState())
-          .containsOnly(CommandState.COMMAND_NOT_FOUND);
+          .containsExactly(
+              CommandState.COMMAND_NOT_FOUND,
+              CommandState.COMMAND_NOT_FOUND,
+              CommandState.COMMAND_UNKNOWN);
       assertThatThrownBy(planner.setOutage(ACCOUNT, true, "")::join)
           .hasMessageContaining("has no grant");
     }

@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.CommandReport;
  * @param effectIndex the command's index among the branch's effects in {@code group}
  */
 public record CommandId(int group, long commitTimestamp, BranchId branchId, int effectIndex) {
+  /** {@code group} is that of the report's {@code CommandAnswer}, also after a zone move. */
   public static CommandId fromReport(int group, CommandReport report) {
     return new CommandId(
         group,

@@ -7,24 +7,15 @@ import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
-import dev.fenceline.client.delivery.DeliveredEffect;
-import dev.fenceline.client.internal.query.AppliedParts;
-import dev.fenceline.client.internal.query.BranchParts;
-import dev.fenceline.client.internal.query.PartReader;
-import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
-import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.config.ZoneMove;
-import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.evidence.Fork;
-import dev.fenceline.protocol.wire.Answer;
-import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandQuery;
 import dev.fenceline.protocol.wire.CommandState;
@@ -41,7 +32,6 @@ import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.LedgerStatusQuery;
 import dev.fenceline.protocol.wire.Outage;
-import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.transport.NettyNode;
@@ -53,7 +43,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +76,7 @@ public final class LedgerClient implements AutoCloseable {
   // Guarded by this.
   private @Nullable ClusterOperations replicas;
   private @Nullable FencelineClient ownedClient;
+  private Runnable stopFollowing = () -> {};
   private boolean isClosed;
 
   /** {@code timeout} applies to each request. */
@@ -94,15 +84,16 @@ public final class LedgerClient implements AutoCloseable {
     this(directory, principal, timeout, null);
   }
 
-  /** Without {@code replicas}, the first {@link #readCommandState} opens a client for them. */
+  /**
+   * Follows the membership changes that {@code replicas} learn. Without them, the first {@link
+   * #readCommandState} opens a client.
+   */
   public LedgerClient(
       ClusterDirectory directory,
       Principal principal,
       Duration timeout,
       @Nullable ClusterOperations replicas) {
     this.directory = directory;
-    this.replicas = replicas;
-
     this.timeout = timeout;
     node = new NettyNode(directory, principal);
     shards.indexShards(getConfig());
@@ -112,24 +103,31 @@ public final class LedgerClient implements AutoCloseable {
       node.fetchChanges();
     }
     channel = node.start(LedgerChannel::new);
+    if (replicas != null) {
+      followReplicas(replicas);
+    }
   }
 
   ClusterConfig getConfig() {
     return node.getEnvironment().config();
   }
 
-  /**
-   * Adopts the changes of {@code source}, which it would otherwise learn only from a connected
-   * shard.
-   */
-  public void followMembership(Membership source) {
-    source.addListener(
-        current ->
-            node.execute(
-                () ->
-                    node.getEnvironment()
-                        .membership()
-                        .restoreChanges(current.log().listChangesAfter(0))));
+  /** A shard sends only the changes that it knows, and only while it is connected. */
+  private synchronized void followReplicas(ClusterOperations operations) {
+    replicas = operations;
+    stopFollowing =
+        operations.followConfig(
+            current -> {
+              synchronized (this) {
+                if (!isClosed) {
+                  node.execute(
+                      () ->
+                          node.getEnvironment()
+                              .membership()
+                              .restoreChanges(current.log().listChangesAfter(0)));
+                }
+              }
+            });
   }
 
   /** Returns the first 8 bytes of a branch id, big-endian, by which the record names the branch. */
@@ -231,72 +229,25 @@ public final class LedgerClient implements AutoCloseable {
 
   /**
    * Tells whether a committed decision's commands on {@code resource} ran or were refused. The
-   * resource's group says whether they exist and what applications have reported, and only without
-   * such a consumer does the shard answer. The group's failure is a {@link FencelineException}.
+   * group that applied them says whether they exist and what applications have reported, and only
+   * without such a consumer does the shard answer. The group's failure is a {@link
+   * FencelineException}.
    */
   public CompletableFuture<CommandAnswer> readCommandState(
       String resource, DecisionKey decision, long commitTimestamp) {
     Names.checkResource(resource);
-    // A command runs in the group that held its resource at the commit.
-    CompletableFuture<CommandAnswer> answer =
-        CompletableFuture.completedFuture(
-            CommandAnswer.newBuilder().setState(CommandState.COMMAND_NOT_FOUND).build());
-    for (int group : getConfig().listOwnersAt(resource, commitTimestamp)) {
-      answer =
-          answer.thenCompose(
-              earlier ->
-                  earlier.getState() == CommandState.COMMAND_NOT_FOUND
-                      ? readCommandState(group, resource, decision, commitTimestamp)
-                      : CompletableFuture.completedFuture(earlier));
+    ClusterOperations operations = getReplicas();
+    if (operations == null) {
+      return CompletableFuture.failedFuture(LedgerChannel.createClosedFailure());
     }
-    return answer;
-  }
-
-  private CompletableFuture<CommandAnswer> readCommandState(
-      int group, String resource, DecisionKey decision, long commitTimestamp) {
-    CommandQuery.Builder query =
+    CommandQuery query =
         CommandQuery.newBuilder()
             .setResource(resource)
             .setDecision(decision)
-            .setCommitTimestamp(commitTimestamp);
-    Query.Builder effects = Query.newBuilder().setAppliedEffects(decision);
-    if (getConfig().getProtocolVersion().reportsAppliedSequence()) {
-      effects.setAppliedResource(resource);
-    }
-    return runQuery(group, effects.build())
-        .thenApply(Answer::getAppliedEffects)
-        .thenCompose(
-            answer -> {
-              query.setSequence(answer.getResourceSequence());
-              if (answer.getIsRepaired()) {
-                // A repair has no commands, since a consumer may have run those of the lost part.
-                return CompletableFuture.completedFuture(
-                    CommandAnswer.newBuilder().setState(CommandState.COMMAND_UNKNOWN).build());
-              }
-              List<Applied> results = AppliedParts.getCompleteResults(group, answer);
-              if (results.stream()
-                  .anyMatch(applied -> hasCommand(applied, resource, commitTimestamp))) {
-                if (answer.getCommandReportsCount() > 0) {
-                  return CompletableFuture.completedFuture(
-                      CommandAnswers.summarizeReports(answer.getCommandReportsList()));
-                }
-                if (getConfig().listLedgerShards().isEmpty()) {
-                  return CompletableFuture.failedFuture(new NoExternalServiceException());
-                }
-                if (!isConsumed(group)) {
-                  // The group may be moving to another shard.
-                  return CompletableFuture.failedFuture(
-                      new IOException(describeMissingShard(group)));
-                }
-                return readShardAnswer(group, LedgerRequest.newBuilder().setCommand(query));
-              }
-              return (results.isEmpty() ? checkNoPart(group, decision) : CompletableFuture.allOf())
-                  .thenApply(
-                      unused ->
-                          CommandAnswer.newBuilder()
-                              .setState(CommandState.COMMAND_NOT_FOUND)
-                              .build());
-            });
+            .setCommitTimestamp(commitTimestamp)
+            .build();
+    return new CommandLookup(query, this::getConfig, operations, this::readShardAnswer)
+        .readAnswer();
   }
 
   /**
@@ -319,8 +270,15 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /** A recovered shard does not know what became of earlier commands, but its peer may. */
-  private CompletableFuture<CommandAnswer> readShardAnswer(
-      int group, LedgerRequest.Builder request) {
+  private CompletableFuture<CommandAnswer> readShardAnswer(int group, CommandQuery query) {
+    if (getConfig().listLedgerShards().isEmpty()) {
+      return CompletableFuture.failedFuture(new NoExternalServiceException());
+    }
+    if (!isConsumed(group)) {
+      // The group may be moving to another shard.
+      return CompletableFuture.failedFuture(new IOException(describeMissingShard(group)));
+    }
+    LedgerRequest.Builder request = LedgerRequest.newBuilder().setCommand(query);
     CompletableFuture<CommandAnswer> best =
         sendRequest(group, request).thenApply(LedgerReply::getCommand);
     List<Principal> candidates = listShards(group);
@@ -342,23 +300,6 @@ public final class LedgerClient implements AutoCloseable {
   private static boolean isDefinite(CommandAnswer answer) {
     return answer.getState() == CommandState.COMMAND_EXECUTED
         || answer.getState() == CommandState.COMMAND_REFUSED;
-  }
-
-  /** Fails if the winner has, or may have, a part in {@code group}, which has no result of it. */
-  private CompletableFuture<Void> checkNoPart(int group, DecisionKey decision) {
-    int homeGroup = getConfig().getGroup(decision.getHome());
-    Query outcome = Query.newBuilder().setOutcome(decision).build();
-    return runQuery(operations -> operations.runQueryAtOwner(decision.getHome(), outcome))
-        .thenCompose(
-            answer ->
-                BranchParts.checkAbsence(
-                    getConfig().groupCount(),
-                    decision,
-                    answer.getOutcome().getOutcome(),
-                    new PartReader(
-                            homeGroup, decision, answer.getOutcome().getOutcome(), this::runQuery)
-                        ::readPart,
-                    group));
   }
 
   /**
@@ -514,24 +455,13 @@ public final class LedgerClient implements AutoCloseable {
     synchronized (this) {
       isClosed = true;
       client = ownedClient;
+      stopFollowing.run();
     }
     node.execute(channel::failRequests);
     node.close();
     if (client != null) {
       client.close();
     }
-  }
-
-  private CompletableFuture<Answer> runQuery(int group, Query query) {
-    return runQuery(operations -> operations.runQuery(group, query));
-  }
-
-  private CompletableFuture<Answer> runQuery(
-      Function<ClusterOperations, CompletableFuture<ClusterOperations.QueryResult>> call) {
-    ClusterOperations operations = getReplicas();
-    return operations == null
-        ? CompletableFuture.failedFuture(LedgerChannel.createClosedFailure())
-        : call.apply(operations).thenApply(result -> result.answer());
   }
 
   /** Returns null after {@link #close}. */
@@ -545,22 +475,9 @@ public final class LedgerClient implements AutoCloseable {
               directory.getRoot(),
               node.getEnvironment().keyring().getPrincipal(),
               ClientOptions.DEFAULTS.withTimeout(timeout));
-      replicas = ownedClient.getOperations();
+      followReplicas(ownedClient.getOperations());
     }
     return replicas;
-  }
-
-  private static boolean hasCommand(Applied applied, String resource, long commitTimestamp) {
-    if (applied.getCommitTimestamp() != commitTimestamp) {
-      throw new IllegalArgumentException(
-          "commitTimestamp=%d, but the decision committed at %d"
-              .formatted(commitTimestamp, applied.getCommitTimestamp()));
-    }
-    return AppliedCursor.decodeBranch(applied).effects().stream()
-        .map(DeliveredEffect::effect)
-        .anyMatch(
-            effect ->
-                effect instanceof Effect.ExternalCommand && effect.resource().equals(resource));
   }
 
   private static LedgerRecordPage unpackCommands(LedgerRecordPage page) {

@@ -1,5 +1,6 @@
 package dev.fenceline.engine.query;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.BlockBudget;
 import dev.fenceline.engine.decision.DecisionIndex;
 import dev.fenceline.engine.group.GroupState;
@@ -142,9 +143,12 @@ final class DecisionQueries {
         throw createPrunedRefusal(decision);
       }
       merged = merged == null ? applied : mergeApplied(merged, applied);
+      // A copy of a part's third or later result has only the versions.
+      ByteString part =
+          (state.rules.locatesResourcesInVersionCopies() ? merged : applied).getPart();
       if (!resource.isEmpty()
           && applied.getOriginsCount() == 0
-          && appliesResource(applied, resource)) {
+          && appliesResource(part, applied, resource)) {
         resourceSequence = Outbox.getSequence(location);
       }
     }
@@ -185,8 +189,8 @@ final class DecisionQueries {
         .build();
   }
 
-  private static boolean appliesResource(Applied applied, String resource) {
-    for (var cursor = new EffectCursor(applied.getPart().toByteArray()); cursor.advance(); ) {
+  private static boolean appliesResource(ByteString part, Applied applied, String resource) {
+    for (var cursor = new EffectCursor(part.toByteArray()); cursor.advance(); ) {
       if (applied.getVersions(cursor.getIndex()) != 0 && cursor.getResource().equals(resource)) {
         return true;
       }

@@ -3,6 +3,7 @@ package dev.fenceline.engine.rules;
 import static dev.fenceline.protocol.RulesVersion.V2;
 import static dev.fenceline.protocol.RulesVersion.V3;
 import static dev.fenceline.protocol.RulesVersion.V4;
+import static dev.fenceline.protocol.RulesVersion.V5;
 
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RulesVersion;
@@ -308,6 +309,11 @@ public final class ExecutionRules {
 
   public boolean boundsRestoredTimestamps() {
     return version.isAtLeast(V3);
+  }
+
+  /** Whether a command lookup finds its block in a copy that has only the versions. */
+  public boolean locatesResourcesInVersionCopies() {
+    return version.isAtLeast(V5);
   }
 
   public boolean hasConsumerFailover() {

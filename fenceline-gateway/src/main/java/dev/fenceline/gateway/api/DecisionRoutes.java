@@ -8,6 +8,7 @@ import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
@@ -21,6 +22,7 @@ import dev.fenceline.gateway.status.BranchLog;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.json.JsonFields;
 import dev.fenceline.protocol.runtime.Scheduler;
+import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandState;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -352,29 +354,33 @@ public final class DecisionRoutes {
     String resource = query.getText("resource");
     Names.checkResource(resource);
     return client
-        .readOutcome(id)
+        .lookUpDecision(id)
         .thenCompose(
-            outcome -> {
-              if (outcome.orElse(null) instanceof Outcome.Committed committed) {
-                return ledger.awaitCommandState(committed, resource, waitTime);
-              }
-              throw new Problem(
-                  409,
-                  "NOT_COMMITTED",
-                  "the decision is not committed, so none of its commands has run");
-            })
-        .thenApply(
-            answer -> {
-              if (answer.getState() == CommandState.COMMAND_NOT_FOUND) {
-                throw new Problem(
-                    404,
-                    "NO_SUCH_COMMAND",
-                    "the winning branch has no command on resource " + Names.quote(resource));
-              }
-              return Response.ofJson(
-                  200,
-                  ResultJson.formatCommandAnswer(client.getConfig().getGroup(resource), answer));
-            });
+            lookup ->
+                lookup.outcome().orElse(null) instanceof Outcome.Committed committed
+                    ? ledger
+                        .awaitCommandState(committed, resource, waitTime)
+                        .thenApply(answer -> formatCommands(resource, answer))
+                    : CompletableFuture.completedFuture(formatMissingCommit(lookup)));
+  }
+
+  private static Response formatCommands(String resource, CommandAnswer answer) {
+    if (answer.getState() == CommandState.COMMAND_NOT_FOUND) {
+      throw new Problem(
+          404,
+          "NO_SUCH_COMMAND",
+          "the winning branch has no command on resource " + Names.quote(resource));
+    }
+    return Response.ofJson(200, ResultJson.formatCommandAnswer(answer));
+  }
+
+  private static Response formatMissingCommit(DecisionLookup lookup) {
+    String code = lookup.outcome().isPresent() ? "NOT_COMMITTED" : "NO_OUTCOME";
+    var problem = new Problem(409, code, ResultJson.describeMissingCommit(lookup));
+    return Response.ofJson(
+        409,
+        "application/problem+json",
+        ResultJson.addCoveredDates(problem.formatJson(), lookup.coveredDates()));
   }
 
   private Decision getNamedLaunch(DecisionId id, JsonFields fields) {

@@ -167,12 +167,13 @@ public final class ResultJson {
   }
 
   /** Formats the answer for a resource of {@code group}. */
-  public static ObjectNode formatCommandAnswer(int group, CommandAnswer answer) {
+  public static ObjectNode formatCommandAnswer(CommandAnswer answer) {
     return createObject()
         .put("state", formatCommandState(answer.getState()))
         .put("source", answer.getReportsCount() > 0 ? "application" : "ledger")
         .<ObjectNode>set(
-            "reports", formatList(answer.getReportsList(), report -> formatReport(group, report)))
+            "reports",
+            formatList(answer.getReportsList(), report -> formatReport(answer.getGroup(), report)))
         .set(
             "refusals",
             formatList(
@@ -181,6 +182,19 @@ public final class ResultJson {
                     createObject()
                         .put("command", refusal.getCommand())
                         .put("reason", refusal.getReason())));
+  }
+
+  /** Says what a lookup that has found no commit proves about the decision's commands. */
+  public static String describeMissingCommit(DecisionLookup lookup) {
+    if (lookup.outcome().isPresent()) {
+      return "the decision is rejected or aborted, so none of its commands has run";
+    }
+    return "the decision has no outcome%s; it is undecided, or it has passed its retention and its commands may have run"
+        .formatted(
+            lookup
+                .coveredDates()
+                .map(dates -> " in covered_dates %d to %d".formatted(dates.first(), dates.last()))
+                .orElse(""));
   }
 
   private static ObjectNode formatReport(int group, CommandReport report) {
@@ -203,7 +217,7 @@ public final class ResultJson {
     return json.put("branch_id", branchId.toString()).put("commit_timestamp", commitTimestamp);
   }
 
-  private static ObjectNode addCoveredDates(ObjectNode json, Optional<DateRange> coveredDates) {
+  static ObjectNode addCoveredDates(ObjectNode json, Optional<DateRange> coveredDates) {
     coveredDates.ifPresent(
         dates ->
             json.putObject("covered_dates").put("first", dates.first()).put("last", dates.last()));

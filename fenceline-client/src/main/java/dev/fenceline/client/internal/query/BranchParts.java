@@ -5,6 +5,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -12,6 +13,7 @@ import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.PartReference;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -19,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -96,28 +99,25 @@ public final class BranchParts {
   }
 
   /**
-   * Fails unless {@code group}, which has answered without a result, is known to have no part of
-   * the branch. The other parameters are those of {@link #readParts}.
+   * Completes with the first group whose part matches {@code predicate}. Without one, it fails
+   * unless every part is read. The other parameters are those of {@link #readParts}.
    */
-  public static CompletableFuture<Void> checkAbsence(
+  public static CompletableFuture<OptionalInt> findPart(
       int groupCount,
       DecisionKey decision,
       DecisionOutcome outcome,
       IntFunction<CompletableFuture<AppliedEffectsAnswer>> reader,
-      int group) {
-    if (Restores.findPart(outcome, group).isEmpty()
-        && !Restores.isBranchIncomplete(decision, outcome)) {
-      return CompletableFuture.allOf();
-    }
+      Predicate<Applied> predicate) {
     return readParts(groupCount, decision, outcome, reader)
-        .thenAccept(
+        .thenApply(
             parts -> {
-              if (parts.hasUnknownPart || parts.listGroups().contains(group)) {
-                parts.checkApplied();
-                throw new FencelineException(
-                    FencelineException.Code.UNAVAILABLE,
-                    "the decision committed during the lookup in group=" + group);
+              for (var part : parts.appliedParts.entrySet()) {
+                if (predicate.test(part.getValue().getApplied(0))) {
+                  return OptionalInt.of(part.getKey());
+                }
               }
+              parts.checkApplied();
+              return OptionalInt.empty();
             });
   }
 

@@ -8,6 +8,7 @@ import dev.fenceline.client.internal.group.OrderedCall;
 import dev.fenceline.client.internal.group.ZoneMoveCall;
 import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Certificate;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Implements the calls for operators, consumers and tools. */
 public final class Operations implements ClusterOperations {
@@ -124,6 +126,13 @@ public final class Operations implements ClusterOperations {
     checkGroup(group);
     return new QuorumRead(
         environment, sessions, unmatchedAnswerBytes, group, query, hasDefaultTimeout);
+  }
+
+  @Override
+  public Runnable followConfig(Consumer<ClusterConfig> listener) {
+    environment.membership().addListener(listener);
+    listener.accept(environment.config());
+    return () -> environment.membership().removeListener(listener);
   }
 
   @Override

@@ -22,6 +22,7 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.Result;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -134,22 +135,27 @@ final class LostPartsTest extends ScriptedTestBase {
 
   @Test
   void takesAnEmptyAnswerForAnAbsentPartOnlyIfTheBranchIsKnown() {
-    assertThat(checkAbsence(COMPLETE, EMPTY, 2)).isCompleted();
-    assertThat(checkAbsence(INCOMPLETE, createApplied(0), 2)).isCompleted();
-    assertThat(List.of(checkAbsence(COMPLETE, EMPTY, 0), checkAbsence(INCOMPLETE, EMPTY, 0)))
+    assertThat(findPart(COMPLETE, createApplied(0), 2)).isCompletedWithValue(OptionalInt.empty());
+    assertThat(findPart(INCOMPLETE, createApplied(0), 2)).isCompletedWithValue(OptionalInt.empty());
+    assertThat(findPart(COMPLETE, EMPTY, 1)).isCompletedWithValue(OptionalInt.of(1));
+    assertThat(
+            List.of(
+                findPart(COMPLETE, EMPTY, 0),
+                findPart(INCOMPLETE, EMPTY, 0),
+                findPart(COMPLETE, EMPTY, 2)))
         .map(ScriptedTestBase::getFailureCode)
         .containsOnly(FencelineException.Code.EFFECTS_LOST);
   }
 
-  private static CompletableFuture<Void> checkAbsence(
+  private static CompletableFuture<OptionalInt> findPart(
       DecisionOutcome outcome, Answer homeAnswer, int group) {
     List<Answer> answers = List.of(homeAnswer, createApplied(1), EMPTY);
-    return BranchParts.checkAbsence(
+    return BranchParts.findPart(
         answers.size(),
         ID.toKey(),
         outcome,
         other -> CompletableFuture.completedFuture(answers.get(other).getAppliedEffects()),
-        group);
+        applied -> applied.getPart().equals(encodePart(group)));
   }
 
   private String explainDecision(DecisionOutcome outcome, Answer homeAnswer) {

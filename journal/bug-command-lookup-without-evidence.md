@@ -1,0 +1,18 @@
+# Command lookups answered without evidence
+
+**Found by** model-run testers, on real processes, in plain use.
+
+| ids | how it showed | cause | fix | test |
+| --- | --- | --- | --- | --- |
+| executors/3, history/1 | After a move, a report was lost, or became another command's final result. | The id named the resource's current group, but effect indexes are per group. | `CommandAnswer.group` is the group that answered. The formatter takes no other. | `MovedCommandIT.keepsACommandsIdAfterAMove` |
+| history/3, moves/7 | `COMMAND_NOT_FOUND` for a command that had run. | `LedgerClient` took "no part in the group that my shard map names" for "no such command". | `CommandLookup` concludes an absence only from every part of the outcome. | `MovedCommandIT.findsCommandAfterUnseenMoves` |
+| moves/8 | The status page reported a replaced shard as down for good. | Only the gateway's own `LedgerClient` followed its client's membership. | Every one does, and `followMembership` is gone. | `MovedCommandIT.learnsOfAShardThroughTheClientOfTheReplicas` |
+| executors/18, newcomer/2 | "None of its commands has run" for a pruned decision. | An empty lookup counted as a rejection. | `NO_OUTCOME` with `covered_dates`. `NOT_COMMITTED` needs a rejection or an abort. | `MovedCommandIT.saysThatNoCommandHasRunOnlyAfterARejectionOrAnAbort`, `GatewayIT` |
+| history/4 | A wait ended with `UNKNOWN` before the command ran. | The copy of a part's third result has no part, so the lookup found no block, which means "restored". | It reads the merged part, from rules version 5. | `ReadTest.namesTheBlockOfACommandInAPartsThirdResult` |
+
+The same mistake was in the Java lookup of a decision without an outcome. Its caller holds a commit, so a restore may have lost it: the answer is now `UNKNOWN`.
+
+**Rejected.** A group that answers has sent its membership changes first, so a client could follow the moves from owner to owner, and never ask an unrelated group.
+But a relayed or ordered answer comes from the leader alone, which may withhold the changes. The outcome needs no such assumption.
+
+**Cost.** A lookup of a command that does not exist needs a quorum and the grants of every group of the winner. A lookup of one that exists costs what it did, unless the shard map is outdated.
