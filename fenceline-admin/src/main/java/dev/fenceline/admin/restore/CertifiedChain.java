@@ -52,6 +52,9 @@ final class CertifiedChain {
   final Inspection head;
   final ShardRecords records;
 
+  /** Whether the record has every block that a shard of the group has acknowledged. */
+  boolean isRecordComplete;
+
   private final RecoverySession session;
   private final RecordedExecutors executors = new RecordedExecutors();
   private final LongSet outcomeKeys = new LongOpenHashSet();
@@ -335,7 +338,9 @@ final class CertifiedChain {
             .setApplied(result.getApplied().toBuilder().addOrigins(origin));
       }
     } else if (result.getVerdict().hasOutcome()) {
-      step.getImportOutcomeBuilder()
+      // Without a recorded lease end, the other groups guarantee only the decision's date.
+      step.setGuaranteedLeaseEnd(result.getVerdict().getLastLeaseEnd())
+          .getImportOutcomeBuilder()
           .setDecision(result.getVerdict().getDecision())
           .setOutcome(result.getVerdict().getOutcome());
     } else if (answer.hasRecordedMissingPart()) {
@@ -371,7 +376,7 @@ final class CertifiedChain {
       session.runSteps(head.receipt(), steps);
     } catch (IOException exception) {
       throw new IOException(
-          "the external service's record does not continue the backup: %s. Restore another backup, or stop the shard and add --ignore-unreachable"
+          "the external service's record does not continue the backup: %s. Restore another backup, or remove the shard from the group"
               .formatted(
                   RecoverySession.requireRefusal(
                       exception, FencelineException.Code.INVALID_ARGUMENT)),

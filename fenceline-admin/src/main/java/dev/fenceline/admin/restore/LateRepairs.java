@@ -15,18 +15,19 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
- * Implements {@code group repair}. While a group runs, the operator can abort a repair and replace
- * its part, and a restore can lose that abort. So a repair needs a confirmation unless the group's
- * last restore was the first to name it.
+ * Implements {@code group repair}. While a group runs, a planner can compensate a missing part and
+ * the operator can replace it. Both abort its repair, and a restore can lose that abort. So a
+ * repair commits only if the last restore of its group was the first to name it.
  */
 public final class LateRepairs {
   /** What the plans say about one group. */
@@ -38,6 +39,13 @@ public final class LateRepairs {
 
     /** Such a plan may have named any repair that a later one has inherited. */
     boolean hasUnreadPlan;
+
+    /** That of the group's last restore. */
+    final long restartEpoch;
+
+    PlannedParts(long restartEpoch) {
+      this.restartEpoch = restartEpoch;
+    }
 
     void addPlan(GroupPlan plan) {
       for (MissingPart missing : Repairs.listParts(plan)) {
@@ -51,9 +59,11 @@ public final class LateRepairs {
       }
     }
 
-    boolean mayHaveLostAbort(DecisionKey repair, Receipt head) {
+    PartStatus expireOutdatedRepair(PartStatus status) {
       return hasUnreadPlan
-          || firstRestartEpochs.getOrDefault(repair, 0L) != Restores.getRestartEpoch(head);
+              || firstRestartEpochs.getOrDefault(status.missing().getRepair(), 0L) != restartEpoch
+          ? status.expireRepair()
+          : status;
     }
   }
 
@@ -69,24 +79,38 @@ public final class LateRepairs {
    * have. Returns the status of every such part.
    *
    * @param isSelected selects the groups
-   * @param confirmedNames the names of repairs whose parts the operator has not replaced
    */
   public static List<PartStatus> repairParts(
-      RecoveryAccess access,
-      Path clusterRoot,
-      CertificateSource files,
-      IntPredicate isSelected,
-      Set<String> confirmedNames)
+      RecoveryAccess access, Path clusterRoot, CertificateSource files, IntPredicate isSelected)
       throws IOException {
     LateRepairs repairs = new LateRepairs(new RecoverySession(access));
     repairs.readPlans(clusterRoot, isSelected);
-    repairs.checkConfirmedNames(confirmedNames);
+
     repairs.readEffects(files);
     List<PartStatus> statuses = new ArrayList<>();
     for (Map.Entry<Integer, PlannedParts> planned : repairs.partsByGroup.entrySet()) {
-      statuses.addAll(repairs.repairGroup(planned.getKey(), planned.getValue(), confirmedNames));
+      statuses.addAll(repairs.repairGroup(planned.getKey(), planned.getValue()));
     }
     return statuses;
+  }
+
+  /**
+   * Returns {@code statuses} with the state {@code OUTDATED} for each repair that this class would
+   * not commit.
+   */
+  static List<PartStatus> expireOutdatedRepairs(
+      RecoverySession session, Path clusterRoot, List<PartStatus> statuses) throws IOException {
+    LateRepairs repairs = new LateRepairs(session);
+    repairs.readPlans(
+        clusterRoot,
+        statuses.stream().map(PartStatus::group).collect(Collectors.toSet())::contains);
+    return statuses.stream()
+        .map(
+            status -> {
+              PlannedParts planned = repairs.partsByGroup.get(status.group());
+              return planned == null ? status : planned.expireOutdatedRepair(status);
+            })
+        .toList();
   }
 
   /** A plan that no source has any more was not applied by the current history of its groups. */
@@ -97,26 +121,23 @@ public final class LateRepairs {
               .map(AcceptedRestore::getGroup)
               .filter(group -> isSelected.test(group) && !session.getLog().isExcluded(group))
               .toList();
-      Optional<RecoveryPlan> plan = new PlanStore(session, clusterRoot).readPlan(recovery, groups);
+      if (groups.isEmpty()) {
+        continue;
+      }
+      Set<Integer> storingGroups = new LinkedHashSet<>(groups);
+      storingGroups.addAll(session.listGroups());
+      Optional<RecoveryPlan> plan =
+          new PlanStore(session, clusterRoot).readPlan(recovery, storingGroups);
       for (int group : groups) {
-        PlannedParts planned = partsByGroup.computeIfAbsent(group, _ -> new PlannedParts());
+        PlannedParts planned =
+            partsByGroup.computeIfAbsent(
+                group, _ -> new PlannedParts(session.getLog().getRestartEpoch(group)));
         planned.hasUnreadPlan |= plan.isEmpty();
         plan.stream()
             .flatMap(read -> read.getGroupsList().stream())
             .filter(groupPlan -> groupPlan.getGroup() == group)
             .forEach(planned::addPlan);
       }
-    }
-  }
-
-  private void checkConfirmedNames(Set<String> confirmedNames) throws IOException {
-    Set<String> unknownNames = new TreeSet<>(confirmedNames);
-    partsByGroup.values().stream()
-        .flatMap(planned -> planned.firstRestartEpochs.keySet().stream())
-        .forEach(repair -> unknownNames.remove(repair.getName()));
-    if (!unknownNames.isEmpty()) {
-      throw new IOException(
-          "no recovery plan of the group has a repair with the confirmed names=" + unknownNames);
     }
   }
 
@@ -145,8 +166,7 @@ public final class LateRepairs {
     return complete.build();
   }
 
-  private List<PartStatus> repairGroup(int group, PlannedParts planned, Set<String> confirmedNames)
-      throws IOException {
+  private List<PartStatus> repairGroup(int group, PlannedParts planned) throws IOException {
     // A suspended home may yet get back the compensation of its decision.
     for (int homeGroup :
         planned.parts.values().stream()
@@ -159,20 +179,16 @@ public final class LateRepairs {
     }
     session.access.awaitMembership(group);
     Receipt head = readRunningHead(group);
-    Repairs repairs = new Repairs(session, head);
-    List<PartStatus> statuses = new ArrayList<>();
-    for (PartStatus status : repairs.readStatuses(listRepairCandidates(group, planned))) {
-      DecisionKey repair = status.missing().getRepair();
-      boolean isUnconfirmed =
-          status.state() == PartStatus.State.PLANNED
-              && planned.mayHaveLostAbort(repair, head)
-              && !confirmedNames.contains(repair.getName());
-      statuses.add(
-          isUnconfirmed
-              ? new PartStatus(group, status.missing(), PartStatus.State.UNCONFIRMED, "")
-              : status);
+    if (Restores.getRestartEpoch(head) != planned.restartEpoch) {
+      throw new IOException(
+          "group=%d has restart_epoch=%d, but the membership log has %d; run this command again with the current cluster file"
+              .formatted(group, Restores.getRestartEpoch(head), planned.restartEpoch));
     }
-    return repairs.commitPlannedRepairs(statuses);
+    Repairs repairs = new Repairs(session, head);
+    return repairs.commitPlannedRepairs(
+        repairs.readStatuses(listRepairCandidates(group, planned)).stream()
+            .map(planned::expireOutdatedRepair)
+            .toList());
   }
 
   /** Lists, in commit order, the parts that {@code group} has or may have. */

@@ -92,7 +92,7 @@ final class LedgerHistory {
         (receipt, hash, isExpired) -> {
           long sequence = receipt.getSequence();
           if (isExpired && !linked.isLinked(sequence, hash)) {
-            throw new IOException(
+            throw new IncompleteRecordException(
                 "its block with sequence="
                     + sequence
                     + " is from an expired key set, and leads to no pin. Copy the receipts"
@@ -129,7 +129,7 @@ final class LedgerHistory {
             (receipt, hash, isExpired) ->
                 linked.addReceipt(receipt, hash, isExpired, pinnedHashes.contains(hash)),
             _ -> {});
-      } catch (IOException _) {
+      } catch (IncompleteRecordException _) {
         // The second read fails at the same block, or at the first one that is not linked.
       }
     }
@@ -161,13 +161,14 @@ final class LedgerHistory {
       query.setFromSequence(page.getNextSequence());
     } while (page.getHasMore());
     if (reader.prunedSequence > 0) {
-      throw new IOException(
+      throw new IncompleteRecordException(
           "its record is pruned through sequence="
               + reader.prunedSequence
               + ", so later blocks supply only outcomes");
     }
     if (reader.pages.getUnprovenBlockCount() > 0) {
-      throw new IOException("no proof covers its blocks after sequence=" + reader.sequence);
+      throw new IncompleteRecordException(
+          "no proof covers its blocks after sequence=" + reader.sequence);
     }
   }
 
@@ -226,7 +227,7 @@ final class LedgerHistory {
           addProvenBlock(block, verifier.hasExpiredKeys(entry.getProof()));
         }
       } catch (InvalidPageException exception) {
-        throw new IOException("its record is invalid: " + exception.getMessage(), exception);
+        throw new IncompleteRecordException("its record is invalid: " + exception.getMessage());
       }
     }
 
@@ -236,7 +237,7 @@ final class LedgerHistory {
         if (sequence == restore.getKeptSequence()) {
           throw RestoreLineage.createReplacedBlockFailure(receipt.getGroup(), sequence);
         }
-        throw new IOException(
+        throw new IncompleteRecordException(
             "its block with sequence="
                 + receipt.getSequence()
                 + " does not descend from the last kept block");

@@ -218,14 +218,8 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   }
 
   @Override
-  public List<Principal> listShards(int group) throws IOException {
-    List<Principal> shards = GroupAssignments.listShards(verifier.getConfig(), group);
-    if (shards.isEmpty() && GroupAssignments.mayHaveHadShard(verifier.getConfig())) {
-      throw new IOException(
-          "group=%d has no shard, but an earlier one may have delivered lost blocks. Give the group to a shard that has the earlier one's group-%1$d directory, or add --ignore-unreachable if it never had a shard"
-              .formatted(group));
-    }
-    return shards;
+  public List<Principal> listShards(int group) {
+    return GroupAssignments.listShards(verifier.getConfig(), group);
   }
 
   @Override

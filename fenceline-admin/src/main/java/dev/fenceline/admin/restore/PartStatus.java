@@ -14,8 +14,8 @@ public record PartStatus(int group, MissingPart missing, State state, String det
   public enum State {
     REPAIRED("its repair has committed"),
     PLANNED("a history has supplied them for its repair, which has not committed yet"),
-    UNCONFIRMED(
-        "a later restore may have lost an abort of its repair; abort the repair if you have replaced them, and otherwise pass its name to `fenceline group repair --confirm`"),
+    OUTDATED(
+        "it gets no repair, because a later restore may have lost its compensation or the abort of its repair; if its planner still needs the effects, commit them under a new decision"),
     ABORTED("its repair is aborted"),
     COMPENSATED("the compensation leaves nothing to repair"),
     INFEASIBLE("its repair is infeasible: "),
@@ -43,9 +43,16 @@ public record PartStatus(int group, MissingPart missing, State state, String det
     return missing.getPart().isEmpty() ? State.NO_HISTORY : State.PLANNED;
   }
 
+  /** Returns this status for a repair that must not commit any more. */
+  PartStatus expireRepair() {
+    return state == State.PLANNED || isRepairPending()
+        ? new PartStatus(group, missing, State.OUTDATED, "")
+        : this;
+  }
+
   /** Returns whether {@code group repair} can still commit the part. */
   public boolean isRepairPending() {
-    return state == State.INFEASIBLE || state == State.NO_HISTORY || state == State.UNCONFIRMED;
+    return state == State.INFEASIBLE || state == State.NO_HISTORY;
   }
 
   String describeCause() {

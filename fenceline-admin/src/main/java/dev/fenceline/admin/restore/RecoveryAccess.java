@@ -84,11 +84,7 @@ public interface RecoveryAccess {
   /** Lists the consumers with a signing key in the operator's directory, members or not. */
   List<Principal> listConsumersWithKeys() throws IOException;
 
-  /**
-   * Returns an empty list if the cluster file and its log show no shard that consumed {@code
-   * group}.
-   */
-  List<Principal> listShards(int group) throws IOException;
+  List<Principal> listShards(int group);
 
   LedgerStatus readLedgerStatus(Principal shard, int group) throws IOException;
 

@@ -24,11 +24,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What a recovery has found and done. It is output only: no command reads a report. */
 public final class RecoveryReport implements Closeable {
-  /** A source that is incomplete or, if {@code isConflict}, contradicts a restore. */
-  public record Problem(RecoverySource source, boolean isConflict, String cause) {
+  /**
+   * A source that is incomplete or, if {@code isConflict}, contradicts a restore.
+   *
+   * @param waiver null if no group may resume with this problem
+   */
+  public record Problem(
+      RecoverySource source, boolean isConflict, String cause, @Nullable Waiver waiver) {
     String getType() {
       return isConflict ? "conflict" : "unreachable";
     }
@@ -39,7 +45,7 @@ public final class RecoveryReport implements Closeable {
   private static final int MAX_PRINTED_DECISIONS = 20;
 
   private final Path clusterRoot;
-  private final boolean ignoresUnreachable;
+  private final Set<String> waiverIds;
 
   /** By suspended group. */
   private final SortedMap<Integer, ReportFile> files = new TreeMap<>();
@@ -50,17 +56,31 @@ public final class RecoveryReport implements Closeable {
   private List<PartStatus> parts = List.of();
   private boolean isContinued;
 
-  RecoveryReport(Path clusterRoot, boolean ignoresUnreachable) {
+  RecoveryReport(Path clusterRoot, Set<String> waiverIds) {
     this.clusterRoot = clusterRoot;
-    this.ignoresUnreachable = ignoresUnreachable;
+    this.waiverIds = waiverIds;
   }
 
   /** Returns whether a problem keeps the groups suspended. */
   public boolean isRefused() {
-    return problems.stream()
-        .anyMatch(
-            problem ->
-                problem.isConflict() || !problem.source().isOptional() || !ignoresUnreachable);
+    return !problems.stream().allMatch(this::isWaived);
+  }
+
+  private boolean isWaived(Problem problem) {
+    return problem.waiver() != null && waiverIds.contains(problem.waiver().id());
+  }
+
+  /**
+   * Lists the waivers that the problems need. It is empty while one has no waiver, since its remedy
+   * can remove the others too.
+   */
+  public List<Waiver> listRequiredWaivers() {
+    return problems.stream().anyMatch(problem -> problem.waiver() == null)
+        ? List.of()
+        : problems.stream()
+            .map(problem -> Objects.requireNonNull(problem.waiver()))
+            .distinct()
+            .toList();
   }
 
   /**
@@ -93,11 +113,15 @@ public final class RecoveryReport implements Closeable {
   }
 
   void addUnreachable(RecoverySource source, String cause) {
-    problems.add(new Problem(source, false, cause));
+    problems.add(new Problem(source, false, cause, null));
+  }
+
+  void addIncomplete(RecoverySource source, String cause, Waiver waiver) {
+    problems.add(new Problem(source, false, cause, waiver));
   }
 
   void addConflict(RecoverySource source, RestoreLineage.ConflictException conflict) {
-    problems.add(new Problem(source, true, String.valueOf(conflict.getMessage())));
+    problems.add(new Problem(source, true, String.valueOf(conflict.getMessage()), null));
   }
 
   void addApplicationConsumer(Principal consumer) {
@@ -168,6 +192,14 @@ public final class RecoveryReport implements Closeable {
                 problem.getType().toUpperCase(Locale.ROOT),
                 problem.source().name(),
                 problem.cause()));
+    for (Waiver waiver : listRequiredWaivers()) {
+      output.printf(
+          waiverIds.contains(waiver.id())
+              ? "  ACCEPTED LOSS: %s: %s%n"
+              : "  LOSS: if no remedy is possible, --accept-loss %s gives up that source: %s%n",
+          waiver.id(),
+          waiver.consequence());
+    }
     applicationConsumers.forEach(
         consumer ->
             output.printf(
@@ -221,7 +253,7 @@ public final class RecoveryReport implements Closeable {
   public void close() throws IOException {
     for (ReportFile file : files.values()) {
       try (file) {
-        problems.forEach(file::writeProblem);
+        problems.forEach(problem -> file.writeProblem(problem, isWaived(problem)));
         applicationConsumers.forEach(file::writeApplicationConsumer);
       }
     }

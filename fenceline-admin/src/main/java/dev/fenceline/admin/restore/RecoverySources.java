@@ -2,7 +2,6 @@ package dev.fenceline.admin.restore;
 
 import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
-import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ZoneMove;
@@ -92,13 +91,14 @@ final class RecoverySources {
     for (RecoveryRecord recovery : session.getLog().listRecoveries()) {
       Optional<RecoveryPlan> plan = store.readPlan(recovery, heads.keySet());
       plan.ifPresent(earlier::addPlan);
-      if (plan.isEmpty() && recovery.getRestoresList().stream().anyMatch(this::followsBackup)) {
-        report.addUnreachable(
-            new RecoverySource(store.getFile(recovery).toString(), true),
-            "a backup precedes this plan, and no group has it. Copy the file from the directory in"
-                + " which that restore was accepted, or restore a later backup. If the plan is"
-                + " lost, --ignore-unreachable gives up the outcomes that only it had, and all"
-                + " repairs");
+      for (AcceptedRestore restore : recovery.getRestoresList()) {
+        if (plan.isEmpty() && followsBackup(restore)) {
+          report.addIncomplete(
+              new RecoverySource(store.getFile(recovery).toString()),
+              "the backup of group=%d precedes this plan, and no group has it. Copy the file from the directory in which that restore was accepted, or restore a later backup"
+                  .formatted(restore.getGroup()),
+              Waiver.ofPlan(restore.getGroup(), recovery));
+        }
       }
     }
   }
@@ -127,20 +127,21 @@ final class RecoverySources {
     CertifiedChain chain = new CertifiedChain(session, head, reservations);
     chains.put(group, chain);
     chain.indexOwnBlocks();
+    int problemCount = report.listProblems().size();
+    chain.records.openShards(report);
     try {
-      chain.records.openShards(report);
       chain.indexRecord(
           earlier,
           block -> {
             earlier.addReceipt(block.receipt());
             report.addRecordedBlock(chain, block);
           });
-    } catch (RestoreLineage.ConflictException exception) {
-      report.addConflict(RecoverySource.LEDGER, exception);
     } catch (IOException exception) {
-      report.addUnreachable(RecoverySource.LEDGER, String.valueOf(exception.getMessage()));
+      chain.records.reportFailure(report, exception);
     }
     UnreadConsumers.reportConsumers(session.access, chain, report);
+    chain.isRecordComplete =
+        chain.records.hasRecord() && report.listProblems().size() == problemCount;
   }
 
   /**
@@ -161,10 +162,11 @@ final class RecoverySources {
             .forEach(restore -> earlier.addResumption(restoredGroup, restore));
         if (mayBeLost(restoredGroup, answer.getPrunedTimestamp())
             && mayHaveUsedLostBlock(chain.head, answer)) {
-          report.addUnreachable(
-              RecoverySource.ofPrunedBlocks(group),
-              "it has pruned blocks that may hold commits which the backup of group=%d lacks. Restore a later backup, or add --ignore-unreachable"
-                  .formatted(restoredGroup));
+          report.addIncomplete(
+              RecoverySource.ofGroup(group),
+              "it has pruned blocks that may hold commits which the backup of group=%d lacks. Restore a later backup"
+                  .formatted(restoredGroup),
+              Waiver.ofPrunedBlocks(restoredGroup, group));
         }
       }
     }
@@ -176,19 +178,19 @@ final class RecoverySources {
    * seal waits for every consumer, so a complete record has them all.
    */
   void checkZoneMoves() {
-    boolean hasProblem = !report.listProblems().isEmpty();
+
     for (ZoneMove move : session.getLog().listZoneMoves()) {
       CertifiedChain chain = chains.get(move.source());
       ZoneSeal seal = session.getLog().findZoneSeal(move.id());
       if (chain != null
           && seal != null
           && chain.head.answer().getProgress().getKeptTimestamp() < seal.getTimestamp()
-          && (hasProblem
-              || GroupAssignments.listShards(session.getConfig(), move.source()).isEmpty())) {
-        report.addUnreachable(
+          && !chain.isRecordComplete) {
+        report.addIncomplete(
             RecoverySource.ofZoneMove(move),
-            "the backup of group=%d precedes it, and no complete record has the commits between them. Restore a backup from after the move. With --ignore-unreachable those decisions are undecided although group=%d has their effects in the zone, so a retry applies them twice, and the zone's own decisions can lack their effects in group=%1$d"
-                .formatted(move.source(), move.target()));
+            "the backup of group=%d precedes it, and no complete record has the commits between them. Restore a backup from after the move"
+                .formatted(move.source()),
+            Waiver.ofMovedCommits(move));
       }
     }
   }

@@ -125,11 +125,15 @@ final class ReportFile implements Closeable {
             .put("cause", DROP_CAUSE));
   }
 
-  void writeProblem(RecoveryReport.Problem problem) {
-    writeLine(
+  void writeProblem(RecoveryReport.Problem problem, boolean isWaived) {
+    ObjectNode line =
         createLine(problem.getType())
             .put("holder", problem.source().name())
-            .put("cause", problem.cause()));
+            .put("cause", problem.cause());
+    if (problem.waiver() != null) {
+      line.put("loss", problem.waiver().id()).put("is_accepted", isWaived);
+    }
+    writeLine(line);
   }
 
   void writeApplicationConsumer(Principal consumer) {

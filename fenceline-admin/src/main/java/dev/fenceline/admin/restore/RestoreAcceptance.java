@@ -77,11 +77,10 @@ public final class RestoreAcceptance {
    * Resumes every suspended group, unless the report {@linkplain RecoveryReport#isRefused is
    * refused}.
    *
-   * @param ignoresUnreachable whether an {@linkplain RecoverySource#isOptional optional} source may
-   *     be incomplete
+   * @param waiverIds the {@linkplain Waiver#id sources} that may be incomplete
    * @param excludedGroups groups with fork evidence, which this and every later recovery leave out
    */
-  public RecoveryReport acceptRestores(boolean ignoresUnreachable, Set<Integer> excludedGroups)
+  public RecoveryReport acceptRestores(Set<String> waiverIds, Set<Integer> excludedGroups)
       throws IOException {
     for (int group : excludedGroups) {
       if (!session.access.hasForkEvidence(group)) {
@@ -90,7 +89,7 @@ public final class RestoreAcceptance {
                 .formatted(group));
       }
     }
-    try (RecoveryReport report = new RecoveryReport(clusterRoot, ignoresUnreachable)) {
+    try (RecoveryReport report = new RecoveryReport(clusterRoot, waiverIds)) {
       SortedMap<Integer, Inspection> heads = inspectGroups(excludedGroups, report);
       List<Inspection> suspended = heads.values().stream().filter(Inspection::isSuspended).toList();
       RecoveryRecord recovery = session.getLog().findCurrentRecovery();
@@ -107,12 +106,12 @@ public final class RestoreAcceptance {
       RecoveryPlan plan =
           isContinued
               ? readPlan(Objects.requireNonNull(recovery), heads.keySet())
-              : createPlan(heads, suspended, excludedGroups, ignoresUnreachable, report);
+              : createPlan(heads, suspended, excludedGroups, report);
       if (plan != null) {
         PlanExecution execution = new PlanExecution(session, plan, heads);
         List<PartStatus> statuses = execution.applyPlan();
         recordInfeasibleRepairs(plan, statuses, heads.values());
-        report.addPlan(plan, statuses);
+        report.addPlan(plan, LateRepairs.expireOutdatedRepairs(session, clusterRoot, statuses));
         execution.resumeGroups();
       }
       return report;
@@ -121,7 +120,7 @@ public final class RestoreAcceptance {
 
   /** Reports what {@link #acceptRestores} would find now. It changes no group. */
   public RecoveryReport previewRecovery() throws IOException {
-    try (RecoveryReport report = new RecoveryReport(clusterRoot, /* ignoresUnreachable= */ false)) {
+    try (RecoveryReport report = new RecoveryReport(clusterRoot, Set.of())) {
       SortedMap<Integer, Inspection> heads = inspectGroups(Set.of(), report);
       report.openFiles(
           "audit",
@@ -157,12 +156,14 @@ public final class RestoreAcceptance {
     signRestores(head);
     for (RecoveryRecord recovery : session.getLog().listRecoveries().reversed()) {
       if (recovery.getRestoresList().contains(describeRestore(head))) {
-        return new Repairs(session, head.receipt())
-            .readStatuses(
-                readPlan(recovery, List.of(group)).getGroupsList().stream()
-                    .filter(plan -> plan.getGroup() == group)
-                    .flatMap(plan -> Repairs.listParts(plan).stream())
-                    .toList());
+        List<PartStatus> statuses =
+            new Repairs(session, head.receipt())
+                .readStatuses(
+                    readPlan(recovery, List.of(group)).getGroupsList().stream()
+                        .filter(plan -> plan.getGroup() == group)
+                        .flatMap(plan -> Repairs.listParts(plan).stream())
+                        .toList());
+        return LateRepairs.expireOutdatedRepairs(session, clusterRoot, statuses);
       }
     }
     // Release 0.2.0 could resume a group without the fence of another.
@@ -195,7 +196,6 @@ public final class RestoreAcceptance {
       SortedMap<Integer, Inspection> heads,
       List<Inspection> suspended,
       Set<Integer> excludedGroups,
-      boolean ignoresUnreachable,
       RecoveryReport report)
       throws IOException {
     startRecovery(heads, suspended);
@@ -206,7 +206,7 @@ public final class RestoreAcceptance {
     }
     report.recordLostReceipts();
     for (CertifiedChain chain : sources.chains.values()) {
-      SharedOutages.restoreOutages(session, chain, ignoresUnreachable);
+      SharedOutages.restoreOutages(session, chain);
       signRestores(chain.head);
       // The other groups remember a signed restore, which exposes a later one that contradicts it.
       fenceGroups(session.inspectGroup(chain.head.getGroup()), heads.keySet());

@@ -2,6 +2,7 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.LedgerEntry;
@@ -13,9 +14,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -34,28 +33,27 @@ final class ShardRecords {
     }
 
     /** Throws if the shard may have delivered more than its record shows. */
-    void checkRecordComplete(Receipt head) throws IOException {
+    void checkRecordComplete(Receipt head) throws IncompleteRecordException {
       if (status.hasEvidence()) {
-        throw new IOException("it has stopped at a fork of the group");
+        throw new IncompleteRecordException("it has stopped at a fork of the group");
       }
       if (status.getRecoveriesCount() > 0 && mayLackBlocks(status, head)) {
-        throw new IOException(
+        throw new IncompleteRecordException(
             ("its recovery is unfinished, so it may have delivered blocks after sequence=%d. Start"
                     + " the shard on the data on which it last ran, if that survives. If it has that"
                     + " data, stop it, run `fenceline external recover --directory D --index I --group"
-                    + " %d --commands execute`, and start it. If that data is lost or damaged, or the"
-                    + " unfinished recovery skips commands or has lost entries, only"
-                    + " --ignore-unreachable resumes the group")
+                    + " %d --commands execute`, and start it. That has no effect if the unfinished recovery"
+                    + " skips commands or has lost entries")
                 .formatted(status.getSequence(), head.getGroup()));
       }
       String streamError = status.getStreamError();
       if (!streamError.isEmpty()
           && !streamError.startsWith(DeliveryException.Code.RESTORE_PENDING.name())
           && !streamError.startsWith(DeliveryException.Code.UNAVAILABLE.name())) {
-        throw new IOException("its delivery has stopped with " + streamError);
+        throw new IncompleteRecordException("its delivery has stopped with " + streamError);
       }
       if (status.getIsPositionUnverified() && !isDeclaredCurrent(status, head)) {
-        throw new IOException(
+        throw new IncompleteRecordException(
             ("group=%d has not confirmed the shard's position since the shard started, so its data"
                     + " may be an old copy that lacks delivered blocks after sequence=%d. If the shard"
                     + " has the data on which it last ran, stop it, run `fenceline external recover"
@@ -71,54 +69,76 @@ final class ShardRecords {
   /** The shards that have answered, in descending order of their positions. */
   private final List<ShardState> states = new ArrayList<>();
 
-  private final Map<Principal, IOException> failures = new LinkedHashMap<>();
-
   ShardRecords(RecoveryAccess access, Receipt head) {
     this.access = access;
     this.head = head;
   }
 
   /** Selects the longest record, and reports each other shard that may have delivered more. */
-  void openShards(RecoveryReport report) throws IOException {
-    for (Principal shard : access.listShards(head.getGroup())) {
+  void openShards(RecoveryReport report) {
+    List<Principal> shards = access.listShards(head.getGroup());
+    if (shards.isEmpty() && GroupAssignments.mayHaveHadShard(access.getVerifier().getConfig())) {
+      report.addIncomplete(
+          RecoverySource.LEDGER,
+          "group=%d has no shard, but an earlier one may have delivered lost blocks. Give the group to a shard that has the earlier one's group-%1$d directory"
+              .formatted(head.getGroup()),
+          Waiver.ofExternalService(head.getGroup()));
+    }
+    for (Principal shard : shards) {
       try {
         states.add(readState(shard));
       } catch (IOException exception) {
-        failures.put(shard, exception);
+        reportFailure(
+            report,
+            shards.size() == 1 ? RecoverySource.LEDGER : RecoverySource.ofShard(shard),
+            shard,
+            exception);
       }
     }
     states.sort(
         Comparator.comparingLong(ShardState::getRestartEpoch)
             .thenComparingLong(state -> state.status().getSequence())
             .reversed());
-    failures.entrySet().stream()
-        // Without any answer, readLongestShard throws the first failure.
-        .skip(states.isEmpty() ? 1 : 0)
-        .forEach(
-            failure ->
-                report.addUnreachable(
-                    RecoverySource.ofShard(failure.getKey()),
-                    "its record was not read, and may be longer than the other shard's: "
-                        + failure.getValue().getMessage()));
+
     for (ShardState state : listShorterShards()) {
-      RecoverySource source = RecoverySource.ofShard(state.shard());
+
       try {
         new RestoreLineage(access, head).checkReceipt(state.lastReceipt());
         state.checkRecordComplete(head);
         checkImportFinished(states.getFirst(), state);
-      } catch (RestoreLineage.ConflictException exception) {
-        report.addConflict(source, exception);
       } catch (IOException exception) {
-        report.addUnreachable(source, String.valueOf(exception.getMessage()));
+        reportFailure(report, RecoverySource.ofShard(state.shard()), state.shard(), exception);
       }
     }
   }
 
-  /** Returns nothing if the group has no shard. */
-  Optional<ShardState> readLongestShard() throws IOException {
-    if (states.isEmpty() && !failures.isEmpty()) {
-      throw failures.values().iterator().next();
+  /** Reports the failure of a read of the longest record. */
+  void reportFailure(RecoveryReport report, IOException failure) {
+    reportFailure(report, RecoverySource.LEDGER, states.getFirst().shard(), failure);
+  }
+
+  /** A record that was not read may be intact, so that failure has no waiver. */
+  private void reportFailure(
+      RecoveryReport report, RecoverySource source, Principal shard, IOException failure) {
+    switch (failure) {
+      case RestoreLineage.ConflictException conflict -> report.addConflict(source, conflict);
+      case IncompleteRecordException _ ->
+          report.addIncomplete(
+              source, String.valueOf(failure.getMessage()), Waiver.ofShard(head.getGroup(), shard));
+      default ->
+          report.addUnreachable(
+              source,
+              "its record was not read: %s. Start %s. If its data is lost for good, replace it as in docs/external-service.md, or remove it with `fenceline member revoke %2$s`"
+                  .formatted(failure.getMessage(), shard));
     }
+  }
+
+  boolean hasRecord() {
+    return !states.isEmpty();
+  }
+
+  /** Returns nothing if no shard has answered. */
+  Optional<ShardState> readLongestShard() throws IOException {
     return states.isEmpty() ? Optional.empty() : Optional.of(readState(states.getFirst().shard()));
   }
 
@@ -149,8 +169,8 @@ final class ShardRecords {
         && other.getRestartEpoch() < longest.getRestartEpoch()
         && other.getRestartEpoch() >= Restores.getKeptRestartEpoch(head)
         && other.status().getSequence() > Restores.getLastRestore(head).getKeptSequence()) {
-      throw new IOException(
-          "the record of %s ends in the unfinished import of restart_epoch=%d, and may lack blocks that this shard has. Stop the shard that had delivered less before that restore, and add --ignore-unreachable"
+      throw new IncompleteRecordException(
+          "the record of %s ends in the unfinished import of restart_epoch=%d, and may lack blocks that this shard has. Remove the shard that had delivered less before that restore from the group, with `fenceline member edit --groups` or `member revoke`"
               .formatted(longest.shard(), longest.getRestartEpoch()));
     }
   }

@@ -17,27 +17,20 @@ final class SharedOutages {
   private SharedOutages() {}
 
   /** Must precede the restore's signature, after which the journals' lengths are not comparable. */
-  static void restoreOutages(
-      RecoverySession session, CertifiedChain chain, boolean ignoresUnreachable)
-      throws IOException {
+  static void restoreOutages(RecoverySession session, CertifiedChain chain) throws IOException {
     Receipt head = chain.head.receipt();
-    if (GroupAssignments.listShards(session.getConfig(), head.getGroup()).size() < 2
-        || !Restores.awaitsAcceptance(head)) {
+    int shardCount =
+        GroupAssignments.listShards(session.getConfig(), head.getGroup()).size()
+            + chain.head.answer().getProgress().getRemovedShardsCount();
+    if (shardCount < 2 || !Restores.awaitsAcceptance(head)) {
       return;
     }
-    JournalOutages journal = JournalOutages.getDefaultInstance();
-    try {
-      journal =
-          chain
-              .records
-              .readLongestShard()
-              .map(longest -> describeJournal(longest.status(), head))
-              .orElse(journal);
-    } catch (IOException exception) {
-      if (!ignoresUnreachable) {
-        throw exception;
-      }
-    }
+    JournalOutages journal =
+        chain
+            .records
+            .readLongestShard()
+            .map(longest -> describeJournal(longest.status(), head))
+            .orElse(JournalOutages.getDefaultInstance());
     session.runStep(head, RestoreRequest.newBuilder().setRestoreOutages(journal));
   }
 

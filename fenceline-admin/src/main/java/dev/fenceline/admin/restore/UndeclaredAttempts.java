@@ -41,9 +41,10 @@ final class UndeclaredAttempts {
     for (DecisionKey key : votedDecisions) {
       ScannedDecision decision = Objects.requireNonNull(scan.decisions().get(key));
       if (ProvenOutcomes.findOutcome(scan, decision) == null && !decision.homeState.getIsPruned()) {
-        report.addUnreachable(
+        report.addIncomplete(
             RecoverySource.ofPlanner(key),
-            "recorded votes from before protocol version 4 may have committed it, and they do not name the winner. Add the planner's certificate or history. If the planner never got a certificate, add --ignore-unreachable");
+            "recorded votes from before protocol version 4 may have committed it, and they do not name the winner. Add the planner's certificate or history",
+            Waiver.ofVotes(decision.homeGroup, key));
       }
     }
   }

@@ -26,10 +26,12 @@ final class UnreadConsumers {
         .forEach(report::addApplicationConsumer);
     reportWithdrawnShards(access, suspended, report);
     for (RemovedShard removed : chain.listUncoveredShards()) {
-      report.addUnreachable(
-          RecoverySource.ofShard(Principal.ofConsumer(removed.getConsumer())),
-          "membership generation=%d has removed this shard from group=%d, and neither the backup nor the record reaches that change, so the shard may have delivered more. Give the group to a new shard that has this one's group-%2$d directory, or add --ignore-unreachable if that is lost"
-              .formatted(removed.getGeneration(), suspended.getGroup()));
+      Principal shard = Principal.ofConsumer(removed.getConsumer());
+      report.addIncomplete(
+          RecoverySource.ofShard(shard),
+          "membership generation=%d has removed this shard from group=%d, and neither the backup nor the record reaches that change, so the shard may have delivered more. Give the group to a new shard that has this one's group-%2$d directory"
+              .formatted(removed.getGeneration(), suspended.getGroup()),
+          Waiver.ofShard(suspended.getGroup(), shard));
     }
   }
 
@@ -47,18 +49,20 @@ final class UnreadConsumers {
           .filter(consumer -> !config.members().containsKey(consumer))
           .forEach(consumers::add);
       if (config.listLedgerShards().isEmpty()) {
-        report.addUnreachable(
+        report.addIncomplete(
             RecoverySource.LEDGER,
-            "the cluster file has no shard, and the backup of group=%d has no block that shows whether it had one. Undo any edit of the file, or add --ignore-unreachable if the group never had a shard"
-                .formatted(suspended.getGroup()));
+            "the cluster file has no shard, and the backup of group=%d has no block that shows whether it had one. Undo any edit of the file. If it never had one, nothing is lost"
+                .formatted(suspended.getGroup()),
+            Waiver.ofExternalService(suspended.getGroup()));
       }
     }
     for (Principal consumer : consumers) {
       if (GroupAssignments.mayBeWithdrawnShard(config, suspended.getGroup(), consumer)) {
-        report.addUnreachable(
+        report.addIncomplete(
             RecoverySource.ofShard(consumer),
-            "it may be a shard that has delivered lost blocks of group=%d, and whose entry, group or port an unsigned edit of the cluster file has removed. Undo the edit. If it was no shard, add --ignore-unreachable, or sign its entry with `fenceline member edit %s`"
-                .formatted(suspended.getGroup(), consumer));
+            "it may be a shard that has delivered lost blocks of group=%d, and whose entry, group or port an unsigned edit of the cluster file has removed. Undo the edit. If it was no shard, sign its entry with `fenceline member edit %s`"
+                .formatted(suspended.getGroup(), consumer),
+            Waiver.ofShard(suspended.getGroup(), consumer));
       }
     }
   }

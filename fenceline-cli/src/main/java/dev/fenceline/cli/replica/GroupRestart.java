@@ -141,7 +141,7 @@ final class GroupRestart {
         : cause
             + ". Its state cannot be rewound, so the group restarts empty, and only the external"
             + " service's record, other groups and your files can rebuild it. If that record is"
-            + " pruned or absent, the acceptance needs --ignore-unreachable, and the other leases,"
+            + " pruned or absent, the acceptance needs --accept-loss, and the other leases,"
             + " balances and outcomes are lost. Prefer a backup from after that restore, or one"
             + " with a checkpoint at or below that sequence";
   }

@@ -25,10 +25,11 @@ import picocli.CommandLine.Option;
     })
 public final class AcceptRestoreCommand extends RecoveryCommand {
   @Option(
-      names = "--ignore-unreachable",
+      names = "--accept-loss",
+      paramLabel = "G:SOURCE",
       description =
-          "Resume even if the external service or pruned history cannot be read completely, or a needed certificate is missing. A decision that only they hold can then get a second winner, and such a consumer stops. No group can be ignored.")
-  boolean ignoresUnreachable;
+          "Resume group G although this source is incomplete. A refusal prints each value with its consequence, such as a second winner. A group or a shard that does not answer cannot be given up.")
+  Set<String> waiverIds = new TreeSet<>();
 
   @Option(
       names = "--exclude-group",
@@ -49,7 +50,7 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
       throw new IOException("group=" + group + " has not been restored from a backup");
     }
     if (acceptance.isRecoveryPending(group)) {
-      printReport(acceptance.acceptRestores(ignoresUnreachable, excludedGroups));
+      printReport(acceptance.acceptRestores(waiverIds, excludedGroups));
       return;
     }
     PrintWriter output = spec.commandLine().getOut();
@@ -92,10 +93,7 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
     if (problems.stream().anyMatch(RecoveryReport.Problem::isConflict)) {
       return "a source contradicts a restore; restore again as the CONFLICT line says";
     }
-    return "a source is unreachable or incomplete; remove the cause and run this command again"
-        + (problems.stream().allMatch(problem -> problem.source().isOptional())
-            ? ", or add --ignore-unreachable"
-            : "");
+    return "a source is unreachable or incomplete; remove the cause and run this command again";
   }
 
   private void warnOfUnusedFiles(String cause) {

@@ -8,27 +8,17 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.restore.Restores;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
 /** Commits the effects that a restore has lost, from the planners' histories. */
 @Command(
     name = "repair",
     description = {
       "Commit again, each at most once and without commands, the parts that accept-restore has named as missing in a group. The histories supply their effects.",
-      "Exits with 1 while a repair is infeasible, has no history or needs --confirm. Needs the operator's key."
+      "Exits with 1 while a repair is infeasible or has no history. Needs the operator's key."
     })
 public final class RepairCommand extends RecoveryCommand {
-  @Option(
-      names = "--confirm",
-      arity = "1..*",
-      paramLabel = "NAME",
-      description =
-          "Repairs from before the group's last restore whose parts you have not replaced. That restore may have lost an abort, so no other such repair commits.")
-  Set<String> confirmedNames = new HashSet<>();
 
   @Override
   void runCommand(ClusterDirectory directory, RecoveryAccess access) throws IOException {
@@ -39,8 +29,7 @@ public final class RepairCommand extends RecoveryCommand {
       throw new IOException(Restores.describeSuspension(group));
     }
     List<PartStatus> parts =
-        LateRepairs.repairParts(
-            access, directory.getRoot(), files, other -> other == group, confirmedNames);
+        LateRepairs.repairParts(access, directory.getRoot(), files, other -> other == group);
     parts.forEach(part -> output.println(part.formatLine()));
     output.printf(
         "The recovery plans of group %d name %d lost parts, of which %d are repaired.%n",
@@ -51,7 +40,7 @@ public final class RepairCommand extends RecoveryCommand {
     if (pendingCount > 0) {
       throw new IOException(
           pendingCount
-              + " repairs are infeasible, have no history or need --confirm; remove the cause and run this command again, or abort them");
+              + " repairs are infeasible or have no history; remove the cause and run this command again, or abort them");
     }
   }
 }

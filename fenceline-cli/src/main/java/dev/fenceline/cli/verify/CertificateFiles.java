@@ -3,6 +3,7 @@ package dev.fenceline.cli.verify;
 import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.testkit.history.Call;
 import dev.fenceline.testkit.history.HistoryReader;
 import java.io.IOException;
@@ -64,13 +65,16 @@ public final class CertificateFiles implements CertificateSource {
     visitCalls(
         (_, call) -> {
           if (call instanceof Call.Commit commit) {
-            commit
-                .branches()
-                .forEach(
-                    branch ->
-                        visitor.visitBranch(commit.decision(), branch.id(), branch.effects()));
+            visitBranches(commit.decision(), commit.branches(), visitor);
+          } else if (call instanceof Call.Launch launch) {
+            visitBranches(launch.decision(), launch.branches(), visitor);
           }
         });
+  }
+
+  private static void visitBranches(
+      DecisionKey decision, List<Call.Branch> branches, BranchVisitor visitor) {
+    branches.forEach(branch -> visitor.visitBranch(decision, branch.id(), branch.effects()));
   }
 
   private void visitCalls(CallVisitor visitor) throws IOException {

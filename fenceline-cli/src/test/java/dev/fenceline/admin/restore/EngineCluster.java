@@ -51,6 +51,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 
 /**
@@ -59,7 +60,15 @@ import picocli.CommandLine;
  */
 class EngineCluster implements RecoveryAccess {
   /** What a run of the acceptance has printed and reported. */
-  record Acceptance(boolean hasResumed, String summary, Set<String> missingNames) {}
+  record Acceptance(boolean hasResumed, String summary, Set<String> missingNames) {
+    List<String> listWaiverIds() {
+      return Pattern.compile("--accept-loss (\\S+)")
+          .matcher(summary)
+          .results()
+          .map(match -> match.group(1))
+          .toList();
+    }
+  }
 
   static final int GROUP_COUNT = 3;
   static final long RETENTION_SECONDS = 3_600;
@@ -88,7 +97,12 @@ class EngineCluster implements RecoveryAccess {
   int legacyBlockCount;
 
   boolean isLedgerDown;
-  boolean ignoresUnreachable;
+
+  /** The only shard was removed from its groups. */
+  boolean isLedgerRemoved;
+
+  /** Whether the operator repeats a refused command with each waiver that it has printed. */
+  boolean acceptsLosses;
 
   Set<Integer> forkedGroups = Set.of();
   Set<Integer> excludedGroups = Set.of();
@@ -201,9 +215,17 @@ class EngineCluster implements RecoveryAccess {
   }
 
   Acceptance acceptRestores(Path directory, List<String> fileOptions) throws IOException {
+    Acceptance first = acceptRestores(directory, fileOptions, Set.of());
+    return acceptsLosses && !first.listWaiverIds().isEmpty()
+        ? acceptRestores(directory, fileOptions, Set.copyOf(first.listWaiverIds()))
+        : first;
+  }
+
+  Acceptance acceptRestores(Path directory, List<String> fileOptions, Set<String> waiverIds)
+      throws IOException {
     RecoveryReport report =
         new RestoreAcceptance(this, directory, parseFiles(fileOptions))
-            .acceptRestores(ignoresUnreachable, excludedGroups);
+            .acceptRestores(waiverIds, excludedGroups);
     StringWriter summary = new StringWriter();
     report.printSummary(new PrintWriter(summary));
     Set<String> missingNames = new HashSet<>();
@@ -347,7 +369,7 @@ class EngineCluster implements RecoveryAccess {
 
   @Override
   public List<Principal> listShards(int group) {
-    return verifier.getConfig().listLedgerShards();
+    return isLedgerRemoved ? List.of() : verifier.getConfig().listLedgerShards();
   }
 
   @Override

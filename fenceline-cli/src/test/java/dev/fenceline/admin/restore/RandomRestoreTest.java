@@ -332,7 +332,7 @@ class RandomRestoreTest {
       plans = paths.filter(path -> path.toString().endsWith(".pb")).toList();
     }
     Path operatorDirectory = Files.createTempDirectory(directory, "operator");
-    cluster.ignoresUnreachable = hasLateFiles;
+    cluster.acceptsLosses = hasLateFiles;
     EngineCluster.Acceptance acceptance = cluster.acceptRestores(operatorDirectory, files);
     if (acceptance.hasResumed()) {
       return acceptance;

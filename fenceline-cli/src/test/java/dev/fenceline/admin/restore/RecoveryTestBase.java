@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -17,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,18 +85,11 @@ abstract class RecoveryTestBase {
     cluster.isStepLost = (_, _) -> false;
   }
 
-  List<PartStatus.State> repairParts(List<String> files, String... confirmedNames)
-      throws IOException {
-    return LateRepairs.repairParts(
-            cluster, directory, EngineCluster.parseFiles(files), _ -> true, Set.of(confirmedNames))
+  List<PartStatus.State> repairParts(List<String> files) throws IOException {
+    return LateRepairs.repairParts(cluster, directory, EngineCluster.parseFiles(files), _ -> true)
         .stream()
         .map(PartStatus::state)
         .toList();
-  }
-
-  /** Returns the name of the repair of the part of {@code original} in group 0. */
-  static String getRepairName(Planner.Run original) {
-    return RepairIds.createRepairName(original.getDecision(), 0);
   }
 
   /** Sends the request with which a compensation begins, and returns the repair's outcome. */
@@ -131,15 +122,13 @@ abstract class RecoveryTestBase {
     assertThat(acceptance.hasResumed()).isFalse();
   }
 
-  /**
-   * Asserts that not even {@code --ignore-unreachable} resumes a group while {@code group} is down.
-   */
+  /** Asserts that no waiver resumes a group while {@code group} is down. */
   void assertRefusedWithoutGroup(int group, List<String> files) throws IOException {
     cluster.isStepLost = (recipient, _) -> recipient == group;
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
     assertRefused(files, "UNREACHABLE: group=" + group);
     cluster.isStepLost = (_, _) -> false;
-    cluster.ignoresUnreachable = false;
+    cluster.acceptsLosses = false;
   }
 
   void assertKeepsWinner(Planner.Run run) {

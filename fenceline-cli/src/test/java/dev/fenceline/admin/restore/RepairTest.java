@@ -17,7 +17,11 @@ import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.testkit.history.Call;
+import dev.fenceline.testkit.history.HistoryHeader;
+import dev.fenceline.testkit.history.HistoryWriter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,16 +59,7 @@ class RepairTest extends RecoveryTestBase {
     loseGroups(0);
     resumeGroups(List.of());
 
-    Request.Builder lookup = Request.newBuilder();
-    lookup.getAbortBuilder().setDecision(run.getDecision());
-    assertThat(
-            cluster
-                .executeRequest(0, Principal.ofCoordinator(0), lookup)
-                .getFirst()
-                .result()
-                .getVerdict()
-                .getLastLeaseEnd())
-        .isEqualTo(1002);
+    assertThat(readLastLeaseEnd(run)).isEqualTo(1002);
     assertThat(
             cluster
                 .groups
@@ -129,10 +124,11 @@ class RepairTest extends RecoveryTestBase {
 
     assertThat(readBalance(0)).isBetween(isRepairedByAcceptance ? 1L : 0L, 1L);
     // A repair whose certificate survives without its effects gets a repair of its own.
-    String repairName = getRepairName(survivor.equals("certificate") ? lookup : run);
+    boolean isLost = !isRepairedByAcceptance && List.of("nothing", "mark").contains(survivor);
     for (int runCount = 0; runCount < 2; runCount++) {
-      assertThat(repairParts(saveHistory(run), repairName)).containsOnly(PartStatus.State.REPAIRED);
-      assertThat(readBalance(0)).isOne();
+      assertThat(repairParts(saveHistory(run)))
+          .containsOnly(isLost ? PartStatus.State.OUTDATED : PartStatus.State.REPAIRED);
+      assertThat(readBalance(0)).isEqualTo(isLost ? 0 : 1);
     }
   }
 
@@ -188,18 +184,11 @@ class RepairTest extends RecoveryTestBase {
     resumeGroups(saveCertificates(run));
     int resumedSequence = getSequence(0);
     assertThat(abortRepair(0, run)).isEqualTo(OutcomeKind.ABORTED);
-    Planner.Run compensation =
-        planner.startAttempt(
-            Restores.getCompensation(run.getDecision()),
-            false,
-            List.of(List.of(new Effect.ExpectVersion(run.getDecision().getHome() + "/unused", 0))));
-    planner.deliverMessages(_ -> true);
-    assertThat(readOutcome(compensation).getKind()).isEqualTo(OutcomeKind.COMMITTED);
+    Planner.Run compensation = commitMarker(run);
     restoreGroup(0, resumedSequence);
     resumeGroups(saveCertificates(compensation));
 
-    assertThat(repairParts(saveHistory(run), getRepairName(run)))
-        .containsOnly(PartStatus.State.COMPENSATED);
+    assertThat(repairParts(saveHistory(run))).containsOnly(PartStatus.State.COMPENSATED);
     assertThat(readBalance(0)).isZero();
   }
 
@@ -256,33 +245,74 @@ class RepairTest extends RecoveryTestBase {
     List<PartStatus.State> states = repairParts(saveHistory(run));
 
     assertThat(readBalance(0) + readBalance(1)).isOne();
-    assertThat(states).containsExactly(PartStatus.State.UNCONFIRMED);
+    assertThat(states).containsExactly(PartStatus.State.OUTDATED);
     assertThat(abortRepair(0, run)).isEqualTo(OutcomeKind.ABORTED);
-    assertThat(repairParts(saveHistory(run), getRepairName(run)))
-        .containsExactly(PartStatus.State.ABORTED);
+    assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.ABORTED);
   }
 
   @Test
-  void needsAConfirmationOfOnlyTheRepairsFromBeforeTheLastRestore() throws IOException {
-    Planner.Run replaced = planner.commitEffects(1, false, createLine(0));
-    Planner.Run confirmed = planner.commitEffects(1, false, createLine(0));
+  void repairsOnlyThePartsThatTheLastRestoreHasLost() throws IOException {
+    Planner.Run earlier = planner.commitEffects(1, false, createLine(0));
     loseGroups(0);
     resumeGroups(List.of());
     int resumedSequence = getSequence(0);
     Planner.Run recent = planner.commitEffects(1, false, createLine(0));
     restoreGroup(0, resumedSequence);
+
+    assertThat(resumeGroups(List.of()).summary())
+        .containsPattern("decision-0.*it gets no repair")
+        .containsPattern("decision-1.*no history has supplied them");
+    assertThat(repairParts(saveHistory(earlier, recent)))
+        .containsExactly(PartStatus.State.OUTDATED, PartStatus.State.REPAIRED);
+    assertThat(readBalance(0)).isOne();
+  }
+
+  /** The compensation commits before the second restore, or its call spans that restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revivesNoBookingWhoseCompensationNoSourceHas(boolean spansRestore) throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLease(0, 0));
+    loseGroups(0);
+    resumeGroups(saveCertificates(run));
+    int resumedSequence = getSequence(0);
+    assertThat(abortRepair(0, run)).isEqualTo(OutcomeKind.ABORTED);
+    if (!spansRestore) {
+      commitMarker(run);
+    }
+    restoreGroup(0, resumedSequence);
+    resumeGroups(saveHistory(run));
+
+    assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.OUTDATED);
+    if (spansRestore) {
+      commitMarker(run);
+    }
+    assertThat(readOutcome(planner.commitEffects(0, false, createLease(0, 0))).getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
+  void repairsABranchThatOnlyALaunchLineHas() throws IOException {
+    Planner.Run run = planner.commitEffects(1, false, createLine(0));
+    Path history = directory.resolve("launch.jsonl");
+    try (HistoryWriter writer = new HistoryWriter(history, new HistoryHeader("run", 0, 0, false))) {
+      Call.Branch branch = new Call.Branch(run.attempt.getBranchId(0), run.branches.getFirst());
+      writer.writeCall(
+          new Call.Launch(new Call.Span(0, 1, 2), run.getDecision(), List.of(branch), ""));
+    }
+    loseGroups(0);
+
+    assertThat(resumeGroups(List.of("--history", history.toString())).missingNames()).isEmpty();
+    assertThat(readBalance(0)).isOne();
+  }
+
+  @Test
+  void reportsTheRecordedLeaseEndOfAReinstatedOutcome() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLine(0), createLease(1, 1000));
+    cluster.recordBlocks(0);
+    loseGroups(0);
     resumeGroups(List.of());
-    List<String> files = saveHistory(replaced, confirmed, recent);
 
-    assertThatIOException()
-        .isThrownBy(() -> repairParts(files, getRepairName(confirmed), "repair-typo"))
-        .withMessageContaining("names=[repair-typo]");
-    assertThat(readBalance(0)).isZero();
-
-    assertThat(repairParts(files, getRepairName(confirmed)))
-        .containsExactly(
-            PartStatus.State.UNCONFIRMED, PartStatus.State.REPAIRED, PartStatus.State.REPAIRED);
-    assertThat(readBalance(0)).isEqualTo(2);
+    assertThat(readLastLeaseEnd(run)).isEqualTo(1002);
   }
 
   @Test
@@ -342,8 +372,10 @@ class RepairTest extends RecoveryTestBase {
     assertThat(abortRepair(0, run)).isNotEqualTo(OutcomeKind.COMMITTED);
   }
 
-  @Test
-  void namesAnInfeasibleRepairAndCommitsItOnlyOnRequest() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesAnInfeasibleRepairAndCommitsItOnlyOnRequest(boolean isRestoredAgain)
+      throws IOException {
     planner.commitEffects(0, false, createLease(0, 0));
     Planner.Run release = planner.commitEffects(0, false, RELEASE);
     loseGroups(0);
@@ -351,14 +383,14 @@ class RepairTest extends RecoveryTestBase {
         .contains("infeasible", "LEASE_NOT_HELD on resource \"T01/z0/berth\"");
     assertThat(repairParts(List.of())).containsExactly(PartStatus.State.INFEASIBLE);
     planner.commitEffects(0, false, createLease(0, 0));
-    cluster.recordBlocks(0);
-    loseGroups(0);
-
-    assertThat(resumeGroups(saveHistory(release)).missingNames()).hasSize(1);
-
+    if (isRestoredAgain) {
+      cluster.recordBlocks(0);
+      loseGroups(0);
+      assertThat(resumeGroups(saveHistory(release)).missingNames()).hasSize(1);
+    }
     assertMissing(0, release);
-    assertThat(repairParts(List.of(), getRepairName(release)))
-        .containsExactly(PartStatus.State.REPAIRED);
+    assertThat(repairParts(List.of()))
+        .containsExactly(isRestoredAgain ? PartStatus.State.OUTDATED : PartStatus.State.REPAIRED);
   }
 
   @Test
@@ -437,6 +469,28 @@ class RepairTest extends RecoveryTestBase {
     assertThat(resumeGroups(saveHistory(run)).missingNames()).isEmpty();
 
     assertThat(readBalance(2)).isOne();
+  }
+
+  private long readLastLeaseEnd(Planner.Run run) {
+    Request.Builder lookup = Request.newBuilder();
+    lookup.getAbortBuilder().setDecision(run.getDecision());
+    return cluster
+        .executeRequest(0, Principal.ofCoordinator(0), lookup)
+        .getFirst()
+        .result()
+        .getVerdict()
+        .getLastLeaseEnd();
+  }
+
+  /** Commits a compensation that has nothing to reverse. */
+  private Planner.Run commitMarker(Planner.Run original) {
+    Effect marker = new Effect.ExpectVersion(original.getDecision().getHome() + "/unused", 0);
+    Planner.Run compensation =
+        planner.startAttempt(
+            Restores.getCompensation(original.getDecision()), false, List.of(List.of(marker)));
+    planner.deliverMessages(_ -> true);
+    assertThat(readOutcome(compensation).getKind()).isEqualTo(OutcomeKind.COMMITTED);
+    return compensation;
   }
 
   private void commitCompensation(Planner.Run original, int... groups) {

@@ -5,7 +5,6 @@ import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -86,7 +85,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     if (isCopyFound) {
       Files.write(file, plan);
     }
-    cluster.ignoresUnreachable = !isCopyFound;
+    cluster.acceptsLosses = !isCopyFound;
 
     String summary = resumeGroups(saveHistory(run)).summary();
 
@@ -225,10 +224,10 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     Planner.Run run = planner.commitEffects(0, false, createLine(0));
     cluster.recordBlocks(0);
     loseGroups(0);
-    cluster.isLedgerDown = true;
-    cluster.ignoresUnreachable = true;
+    cluster.isLedgerRemoved = true;
+    cluster.acceptsLosses = true;
     resumeGroups(List.of());
-    cluster.isLedgerDown = false;
+    cluster.isLedgerRemoved = false;
     loseGroups(0);
 
     assertStaysDropped(run, saveHistory(run));
@@ -240,8 +239,8 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     cluster.recordBlocks(0);
     loseGroups(0);
     resumeGroups(List.of());
-    cluster.isLedgerDown = true;
-    cluster.ignoresUnreachable = true;
+    cluster.isLedgerRemoved = true;
+    cluster.acceptsLosses = true;
     loseGroups(0);
 
     resumeGroups(saveHistory(run));
@@ -259,9 +258,9 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     Planner.Run run = planner.commitEffects(0, false, createLine(0));
     loseGroups(0);
     if (wasRefused) {
-      cluster.isLedgerDown = true;
+      cluster.isLedgerRemoved = true;
       assertRefused(saveCertificates(run), "UNREACHABLE: the external service");
-      cluster.isLedgerDown = false;
+      cluster.isLedgerRemoved = false;
     } else {
       interruptAcceptance(List.of(), RestoreRequest::hasStorePlanChunk);
     }
@@ -296,7 +295,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
 
   /** Group 2 supplies the outcome, and no source names the part in group 1. */
   @Test
-  void repairsAnUnknownPartOnlyOnRequest() throws IOException {
+  void repairsNoUnknownPartAfterASecondRestore() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, createLine(1), createLine(2));
     loseGroups(0, 1);
     assertThat(resumeGroups(List.of()).summary())
@@ -307,8 +306,17 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     resumeGroups(saveHistory(run));
 
     assertMissing(1, run);
-    assertThat(repairParts(saveHistory(run), RepairIds.createRepairName(run.getDecision(), 1)))
-        .containsExactly(PartStatus.State.REPAIRED);
+    assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.OUTDATED);
+    assertThat(List.of(0, 1, 2)).map(this::readBalance).containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
+  void repairsAnUnknownPartOnRequest() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLine(1), createLine(2));
+    loseGroups(0, 1);
+    resumeGroups(List.of());
+
+    assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.REPAIRED);
     assertThat(List.of(0, 1, 2)).map(this::readBalance).containsExactly(0L, 1L, 1L);
   }
 

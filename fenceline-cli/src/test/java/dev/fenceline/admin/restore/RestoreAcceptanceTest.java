@@ -133,7 +133,7 @@ class RestoreAcceptanceTest extends RecoveryTestBase {
           .forEach(group -> cluster.groups.set(group, new EngineGroup(cluster.config, group)));
     }
     cluster.setClusterFile(source == Source.OTHER_GROUP ? currentFile : cluster.config);
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
     List<String> files =
         planner.writeHistory(
             directory, source == Source.CERTIFICATE ? List.of(run) : List.of(), false);
@@ -179,7 +179,7 @@ class RestoreAcceptanceTest extends RecoveryTestBase {
   void ignoresNoGroupBecauseTheMembershipLogIsLocked() {
     restoreGroup(0, 0);
     cluster.isMembershipLocked = true;
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
 
     assertThatThrownBy(() -> resumeGroups(List.of())).hasMessageContaining("membership lock");
     assertThat(cluster.groups.get(0).isSuspended()).isTrue();
@@ -234,7 +234,7 @@ class RestoreAcceptanceTest extends RecoveryTestBase {
     restoreGroup(0, 1);
     resumeGroups(List.of());
     cluster.groups.set(0, original.createRestored(1, cluster.groups.get(0).epoch - 1));
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
     assertRefused(List.of(), "CONFLICT: group=1: it knows a history of group=0 that has passed");
   }
 
@@ -248,7 +248,7 @@ class RestoreAcceptanceTest extends RecoveryTestBase {
     cluster.appendBlock(0);
     cluster.records.put(0, majority.blocks.subList(0, 1 + recordedCount));
     cluster.restoreGroup(deposedLeader, 2);
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
 
     assertRefused(
         planner.writeHistory(directory, recordedCount == 0 ? List.of(run) : List.of(), false),

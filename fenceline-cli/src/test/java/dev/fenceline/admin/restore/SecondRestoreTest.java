@@ -86,7 +86,7 @@ class SecondRestoreTest extends RecoveryTestBase {
         .map(verdict -> verdict.getOutcome().getBranchId())
         .containsOnly(run.attempt.getBranchId(1));
     cluster.isStepLost = (_, _) -> false;
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
     cluster.restoreGroup(original, original.blocks.size());
     assertRefused(List.of(), "CONFLICT: the membership log: the backup holds blocks");
     cluster.restoreGroup(original, keptSequence);

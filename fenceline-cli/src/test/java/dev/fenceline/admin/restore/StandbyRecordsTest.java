@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -105,7 +106,7 @@ class StandbyRecordsTest extends RecoveryTestBase {
 
     assertRefused(List.of(), "UNREACHABLE: consumer-1: " + expectedCause);
 
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
     resumeGroups(List.of());
     assertThat(readBalance(0)).isOne();
   }
@@ -149,8 +150,8 @@ class StandbyRecordsTest extends RecoveryTestBase {
 
     assertRefused(List.of(), "ends in the unfinished import");
 
-    shards.isStandbyDown = true;
-    cluster.ignoresUnreachable = true;
+    signShardEntry(false);
+    cluster.acceptsLosses = true;
     resumeGroups(List.of());
     assertThat(readBalance(0)).isOne();
   }
@@ -168,8 +169,11 @@ class StandbyRecordsTest extends RecoveryTestBase {
     shards.isStandbyDown = true;
     assertRefused(List.of(), "UNREACHABLE: consumer-1: its record was not read");
 
-    shards.isStandbyDown = isIgnored;
-    cluster.ignoresUnreachable = isIgnored;
+    shards.isStandbyDown = false;
+    if (isIgnored) {
+      signShardEntry(false);
+    }
+    cluster.acceptsLosses = isIgnored;
     resumeGroups(List.of());
 
     assertThat(EngineGroup.streamResults(cluster.groups.get(0).blocks))
@@ -194,7 +198,7 @@ class StandbyRecordsTest extends RecoveryTestBase {
 
     assertRefused(List.of(), "UNREACHABLE: consumer-1: membership generation=1 has removed");
 
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
     resumeGroups(List.of());
     assertThat(readBalance(0)).isOne();
   }
@@ -231,6 +235,53 @@ class StandbyRecordsTest extends RecoveryTestBase {
     resumeGroups(List.of());
 
     assertThat(readBalance(0)).isEqualTo(2);
+  }
+
+  @Test
+  void waivesNoShardThatDoesNotAnswer() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLine(0));
+    shards.recordStandbyBlocks();
+    loseGroups(0);
+    shards.isStandbyDown = true;
+
+    EngineCluster.Acceptance refused =
+        cluster.acceptRestores(
+            directory, List.of(), Set.of("0:consumer-0", "0:consumer-1", "0:external-service"));
+
+    assertThat(refused.hasResumed()).isFalse();
+    assertThat(refused.listWaiverIds()).isEmpty();
+    shards.isStandbyDown = false;
+    resumeGroups(List.of());
+    assertKeepsWinner(run);
+  }
+
+  @Test
+  void waivesOneSourceOfOneGroup() throws IOException {
+    commitLine();
+    loseGroups(0, 1);
+    cluster.ledgerStatus.setIsPositionUnverified(true);
+    shards.standbyStatus.setIsPositionUnverified(true);
+
+    EngineCluster.Acceptance refused = cluster.acceptRestores(directory, List.of());
+
+    List<String> waiverIds = refused.listWaiverIds();
+    assertThat(waiverIds)
+        .containsExactlyInAnyOrder("0:consumer-0", "0:consumer-1", "1:consumer-0", "1:consumer-1");
+    assertThat(refused.summary().lines().filter(line -> line.contains("--accept-loss")))
+        .allMatch(
+            line ->
+                line.contains("second winner")
+                    && line.contains("run again")
+                    && line.contains("outage"));
+    for (String omitted : waiverIds) {
+      Set<String> others = new HashSet<>(waiverIds);
+      others.remove(omitted);
+      assertThat(cluster.acceptRestores(directory, List.of(), others).listWaiverIds())
+          .containsExactly(omitted);
+      assertThat(cluster.getLog().listRestores(0)).isEmpty();
+    }
+    assertThat(cluster.acceptRestores(directory, List.of(), Set.copyOf(waiverIds)).hasResumed())
+        .isTrue();
   }
 
   /** Signs the removal of the second shard, as {@code member revoke} does, or its addition. */

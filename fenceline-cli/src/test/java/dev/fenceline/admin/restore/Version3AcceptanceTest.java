@@ -69,9 +69,9 @@ class Version3AcceptanceTest extends RecoveryTestBase {
     certifyEffects(0, true, createLine(1));
     List.of(0, 1).forEach(cluster::recordBlocks);
     loseGroups(0, 1);
-    cluster.ignoresUnreachable = true;
+    cluster.acceptsLosses = true;
     assertThat(resumeGroups(List.of()).summary()).contains("the planner of the decision");
-    cluster.ignoresUnreachable = false;
+    cluster.acceptsLosses = false;
     List.of(0, 1).forEach(cluster::recordBlocks);
     loseGroups(0, 1);
 

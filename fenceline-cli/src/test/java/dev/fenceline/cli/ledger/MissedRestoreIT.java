@@ -64,7 +64,7 @@ final class MissedRestoreIT {
     restoreGroup();
     copyDirectory(root.resolve("copy"), data);
     cluster.start(List.of(SHARD));
-    runCommand("group", "accept-restore", "--group=0", "--ignore-unreachable").getOutput();
+    runCommand("group", "accept-restore", "--group=0", "--accept-loss=0:consumer-0").getOutput();
 
     commitCommand("new");
     awaitUncertainCommands();

@@ -117,6 +117,8 @@ class ClusterFileIT {
               sequence)
           .getOutput();
       cluster.start(REPLICAS);
+      CommandResult.runCommand("member", "revoke", "consumer-0", "--directory", operator.getRoot())
+          .getOutput();
       CommandResult.runCommand(
               "group",
               "accept-restore",
@@ -124,7 +126,8 @@ class ClusterFileIT {
               operator.getRoot(),
               "--group",
               0,
-              "--ignore-unreachable",
+              "--accept-loss=0:consumer-0",
+              "--accept-loss=0:external-service",
               "--timeout-ms",
               5_000)
           .getOutput();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.Main;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.protocol.Principal;
@@ -186,8 +187,21 @@ class RecoveryIT {
     assertThat(cluster.getStatus())
         .allMatch(report -> report.status().orElseThrow().getEpoch() > Integer.MAX_VALUE);
     assertThat(
-            runCommand(0, "group", "accept-restore", "--ignore-unreachable", "--timeout-ms=3000"))
-        .contains("UNREACHABLE: the external service", "Accepted");
+            runCommand(
+                1, "group", "accept-restore", "--accept-loss=0:consumer-0", "--timeout-ms=3000"))
+        .contains("UNREACHABLE: the external service", "member revoke consumer-0")
+        .doesNotContain("--accept-loss");
+    CommandResult.runCommand(
+            "member", "revoke", "consumer-0", "--directory", cluster.getDirectory().getRoot())
+        .getOutput();
+    assertThat(
+            runCommand(
+                0,
+                "group",
+                "accept-restore",
+                "--accept-loss=0:consumer-0",
+                "--accept-loss=0:external-service"))
+        .contains("ACCEPTED LOSS: 0:consumer-0", "Accepted the restore");
   }
 
   @Test

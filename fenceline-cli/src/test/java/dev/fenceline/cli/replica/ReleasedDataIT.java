@@ -119,7 +119,7 @@ class ReleasedDataIT extends ReleasedDataTestBase {
                       "--group=0",
                       "--history",
                       history,
-                      "--ignore-unreachable=" + !declaresCurrentData)
+                      "--accept-loss=0:consumer-" + (declaresCurrentData ? 1 : 0))
                   .getOutput())
           .contains("without a certificate")
           .doesNotContain("MISSING");

@@ -215,7 +215,8 @@ class RestoreIT {
     cluster.start(List.of(LEDGER));
 
     assertThat(
-            runCommand("group", "accept-restore", "--group=0", "--ignore-unreachable").getOutput())
+            runCommand("group", "accept-restore", "--group=0", "--accept-loss=0:consumer-0")
+                .getOutput())
         .contains("its data may be an old copy")
         .doesNotContain("MISSING");
     subscribeAgain();

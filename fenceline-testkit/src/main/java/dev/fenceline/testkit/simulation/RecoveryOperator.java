@@ -7,6 +7,7 @@ import dev.fenceline.admin.restore.PartStatus;
 import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.admin.restore.RecoveryReport;
 import dev.fenceline.admin.restore.RestoreAcceptance;
+import dev.fenceline.admin.restore.Waiver;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -26,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs the production audit, acceptance and repair, each time with other files. */
@@ -108,10 +110,15 @@ final class RecoveryOperator {
         drawStepLimit(35 * cluster.getPlan().groupCount()),
         (access, files) -> {
           RecoveryReport report =
-              new RestoreAcceptance(access, directory, files)
-                  .acceptRestores(!hasExternalService(), Set.of());
-          if (lacksOnlyVersion3Certificates(report)) {
-            report = new RestoreAcceptance(access, directory, files).acceptRestores(true, Set.of());
+              new RestoreAcceptance(access, directory, files).acceptRestores(Set.of(), Set.of());
+          Set<String> waiverIds =
+              report.listRequiredWaivers().stream()
+                  .map(Waiver::id)
+                  .filter(this::isLossExpected)
+                  .collect(Collectors.toSet());
+          if (!waiverIds.isEmpty()) {
+            report =
+                new RestoreAcceptance(access, directory, files).acceptRestores(waiverIds, Set.of());
           }
           if (report.isRefused()) {
             throw new IOException(report.listProblems().toString());
@@ -130,12 +137,10 @@ final class RecoveryOperator {
         });
   }
 
-  /** The refusal's remedy is {@code --ignore-unreachable}, if no planner has the certificate. */
-  private boolean lacksOnlyVersion3Certificates(RecoveryReport report) {
-    return cluster.getPlan().initialVersion() != ProtocolVersion.LATEST
-        && report.isRefused()
-        && report.listProblems().stream()
-            .allMatch(problem -> problem.source().name().startsWith("the planner of "));
+  private boolean isLossExpected(String waiverId) {
+    return waiverId.contains(":votes-")
+        ? cluster.getPlan().initialVersion() == ProtocolVersion.V3
+        : !hasExternalService();
   }
 
   /** Returns whether the command has finished. */
@@ -143,7 +148,7 @@ final class RecoveryOperator {
     return runCommand(
         "repair_commands",
         drawStepLimit(10),
-        (access, files) -> LateRepairs.repairParts(access, directory, files, _ -> true, Set.of()));
+        (access, files) -> LateRepairs.repairParts(access, directory, files, _ -> true));
   }
 
   private int drawStepLimit(int bound) {

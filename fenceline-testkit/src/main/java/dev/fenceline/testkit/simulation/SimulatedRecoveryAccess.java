@@ -6,6 +6,7 @@ import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.client.stream.GroupStream;
 import dev.fenceline.client.stream.StreamConsumer;
 import dev.fenceline.client.stream.StreamPosition;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
@@ -75,7 +76,7 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
   /**
    * Restarts the operator's process.
    *
-   * @param records by group; empty if the external service is unreachable
+   * @param records by group; empty if the only shard is lost, and counts as removed
    * @param stepLimit the number of waits and membership changes after which the process is killed
    */
   SimulatedRecoveryAccess(
@@ -227,24 +228,17 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
 
   @Override
   public List<Principal> listShards(int group) {
-    return List.of(cluster.getConsumer().getPrincipal());
+    return records.isEmpty() ? List.of() : GroupAssignments.listShards(verifier.getConfig(), group);
   }
 
   @Override
   public LedgerStatus readLedgerStatus(Principal shard, int group) throws IOException {
-    return getRecord(group).getStatus();
+    return records.get(group).getStatus();
   }
 
   @Override
   public LedgerRecordPage readRecordPage(Principal shard, int group, LedgerRecordQuery query)
       throws IOException {
-    return getRecord(group).readPage(query);
-  }
-
-  private SimulatedRecord getRecord(int group) throws IOException {
-    if (records.isEmpty()) {
-      throw new IOException("it does not answer");
-    }
-    return records.get(group);
+    return records.get(group).readPage(query);
   }
 }
