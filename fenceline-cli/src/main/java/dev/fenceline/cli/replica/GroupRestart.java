@@ -12,14 +12,17 @@ import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
+import dev.fenceline.server.storage.backup.ConfirmedChoice;
 import dev.fenceline.server.storage.backup.DroppedBlocks;
 import dev.fenceline.server.storage.backup.LogSignatures;
 import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.backup.RestartChoice;
 import dev.fenceline.server.storage.backup.RestartToken;
+import dev.fenceline.server.storage.backup.RowComparator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,6 +74,14 @@ final class GroupRestart {
               + " sequence and the epoch.")
   @Nullable String tokenText;
 
+  @Option(
+      names = "--trust-backup",
+      paramLabel = "PATH",
+      description =
+          "An input whose replica you know to be honest. Its rows count as confirmed, so any that it"
+              + " has altered become the group's state.")
+  @Nullable Path trustedBackup;
+
   /** What every host of the group restores. */
   record Selection(Path input, BackupManifest backup, RestartToken token) {}
 
@@ -81,20 +92,38 @@ final class GroupRestart {
       List<Principal> replicas,
       PrintWriter output)
       throws IOException {
-    Selection selection =
-        tokenText == null
-            ? chooseBackup(backups, directory.getConfig(), replicas.getFirst().group(), output)
-            : findBackup(backups, tokenText);
+    Selection selection;
+    Path libraryDirectory = Files.createTempDirectory("fenceline-restore");
+    try {
+      selection =
+          tokenText == null
+              ? chooseBackup(
+                  backups,
+                  directory.getConfig(),
+                  replicas.getFirst().group(),
+                  libraryDirectory,
+                  output)
+              : findBackup(backups, tokenText);
+    } finally {
+      DurableFiles.deleteRecursively(libraryDirectory);
+    }
     checkEpoch(directory, selection.backup(), replicas, selection.token().restartEpoch());
     return selection;
   }
 
   private Selection chooseBackup(
-      Map<Path, BackupManifest> backups, ClusterConfig config, int group, PrintWriter output)
+      Map<Path, BackupManifest> backups,
+      ClusterConfig config,
+      int group,
+      Path libraryDirectory,
+      PrintWriter output)
       throws IOException {
-    var signatures =
-        new LogSignatures(
-            new CertificateVerifier(config, Ed25519Keyring.createVerifier(config)), group);
+    if (trustedBackup != null && !backups.containsKey(trustedBackup)) {
+      throw new IOException(
+          "--trust-backup=%s is none of the inputs %s".formatted(trustedBackup, backups.keySet()));
+    }
+    var verifier = new CertificateVerifier(config, Ed25519Keyring.createVerifier(config));
+    var signatures = new LogSignatures(verifier, group);
     List<RestartChoice.Input<Path>> inputs = new ArrayList<>();
     Map<Path, Long> restorePoints = new HashMap<>();
     for (Map.Entry<Path, BackupManifest> entry : backups.entrySet()) {
@@ -107,16 +136,34 @@ final class GroupRestart {
       restorePoint.ifPresent(sequence -> restorePoints.put(entry.getKey(), sequence));
       inputs.add(
           restorePoint.isPresent()
-              ? Backups.readCutInput(entry.getKey(), restorePoint.getAsLong())
+              ? Backups.readCutInput(entry.getKey(), restorePoint.getAsLong(), libraryDirectory)
               : new RestartChoice.Input<>(
                   entry.getKey(), summary, entry.getValue().finalIndexes()));
     }
-    RestartChoice<Path> choice = RestartChoice.chooseBackup(inputs, config.log(), group);
+    ConfirmedChoice<Path> confirmed =
+        ConfirmedChoice.chooseBackup(
+            new ConfirmedChoice.Candidates<>(
+                inputs,
+                path -> Objects.requireNonNull(backups.get(path)).sourceIndex(),
+                trustedBackup),
+            new RowComparator(verifier, group, libraryDirectory),
+            config.log(),
+            group);
+    for (Path faulty : confirmed.faultyBackups()) {
+      output.printf("Ignored backup %s: its rows are altered, so its replica is faulty%n", faulty);
+    }
+    RestartChoice<Path> choice = confirmed.choice();
     Path input = choice.input().backup();
     long keptSequence = choice.getKeptSequence();
     String description =
-        "backup %s is kept up to sequence=%d, and %s"
-            .formatted(input, keptSequence, describeLoss(choice, restorePoints.get(input)));
+        "backup %s is kept up to sequence=%d, and %s. %s"
+            .formatted(
+                input,
+                keptSequence,
+                describeLoss(choice, restorePoints.get(input)),
+                confirmed.replicaCount() > 1
+                    ? "The backups of %d replicas have its rows".formatted(confirmed.replicaCount())
+                    : "No other replica's backup confirms its rows");
     if (!Objects.equals(acceptedSequence, keptSequence)) {
       throw new IOException(
           "%s. Confirm that with --accept-loss-after %d".formatted(description, keptSequence));
@@ -131,8 +178,7 @@ final class GroupRestart {
   private static String describeLoss(RestartChoice<Path> choice, @Nullable Long restorePoint) {
     if (restorePoint == null) {
       return choice.keepsPreparedBlocks()
-          ? "holds every certified commit unless more than 4 members are lost or lying, or its own"
-              + " replica has altered its state"
+          ? "holds every certified commit unless more than 4 members are lost or lying"
           : "may lack later commits, because " + choice.lossCause();
     }
     String cause = "a signed restore has dropped its blocks after sequence=" + restorePoint;

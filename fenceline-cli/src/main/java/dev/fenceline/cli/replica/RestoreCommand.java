@@ -4,10 +4,13 @@ import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import dev.fenceline.server.storage.backup.Backups;
+import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.backup.RestartToken;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -95,6 +98,14 @@ public final class RestoreCommand implements Callable<Integer> {
   private void restoreReplicas(
       ClusterDirectory directory, List<Principal> replicas, Path input, BackupManifest backup)
       throws IOException {
+    LogSummary log = Backups.readLogSummary(input, backup);
+    for (Restore restore : directory.getConfig().log().listRestores(backup.group())) {
+      if (Restores.isLost(restore, log.committed().getEpoch(), log.committed().getSequence())) {
+        throw new IOException(
+            "backup %s has blocks after sequence=%d, which the restore with restart_epoch=%d has dropped, so its replica could not rejoin. Use a backup from after that restore, or start the replica on an empty data directory"
+                .formatted(input, restore.getKeptSequence(), restore.getRestartEpoch()));
+      }
+    }
     for (Principal replica : replicas) {
       try (DataDirectory data = openData(directory, replica)) {
         Backups.restoreBackup(input, backup, data, OptionalLong.empty());

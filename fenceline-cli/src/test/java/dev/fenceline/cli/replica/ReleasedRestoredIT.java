@@ -18,22 +18,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /**
- * Opens what commit 834f8e4 and release 0.2.0 stored in src/test/releases/write-restored-data-set.
+ * Opens what commit 834f8e4 and releases 0.2.0 and 0.3.0 stored in
+ * src/test/releases/write-restored-data-set.
  */
 class ReleasedRestoredIT extends ReleasedDataTestBase {
   private static final String ACCOUNT = "T01/remote/saved-account";
 
   @ParameterizedTest
-  @ValueSource(strings = {"state-4.tar.xz", "0.2.0.tar.xz"})
-  void continuesAClusterWithReservationsABacklogAndClaims(String archiveName) throws Exception {
+  @CsvSource({"state-4.tar.xz, CLAIM", "0.2.0.tar.xz, CLAIM", "0.3.0.tar.xz, ZONE_MOVE"})
+  void continuesAClusterWithReservationsAndABacklog(String archiveName, KeySpace furtherRows)
+      throws Exception {
     unpackDataSet(archiveName);
-    assertHasRows(KeySpace.RESERVATION, KeySpace.BACKLOG_COMMIT, KeySpace.CLAIM);
+    assertHasRows(KeySpace.RESERVATION, KeySpace.BACKLOG_COMMIT, furtherRows);
     Path history = root.resolve("history.jsonl");
     try (LocalCluster cluster = new LocalCluster(directory)) {
       cluster.startWithoutGateway();
@@ -55,6 +57,16 @@ class ReleasedRestoredIT extends ReleasedDataTestBase {
       try (FencelineClient client = openClient();
           var ledger = new LedgerClient(directory, Principal.OPERATOR, CommitLoad.TIMEOUT)) {
         assertThat(client.readResource(ACCOUNT).join().balance()).isEqualTo(750);
+        if (furtherRows == KeySpace.ZONE_MOVE) {
+          assertThat(client.readResource("T01/moved/account").join().balance()).isEqualTo(70);
+          assertThat(
+                  client
+                      .compensate(client.createDecisionId("T01/moved", "before-move"))
+                      .join()
+                      .status())
+              .isEqualTo(Compensation.Status.REVERSED);
+          assertThat(client.readResource("T01/moved/account").join().balance()).isZero();
+        }
         assertThat(List.of("before-backup", "after-backup", "after-recovery"))
             .map(name -> readCommandState(client, ledger, name))
             .containsExactly(

@@ -118,7 +118,7 @@ final class BlockValidator {
     return parts;
   }
 
-  private static List<byte[]> verifyAttachments(
+  static List<byte[]> verifyAttachments(
       Block block, List<ParsedBatch> batches, List<ByteString> attachments) {
     List<byte[]> parts = new ArrayList<>(attachments.size());
     for (ParsedBatch batch : batches) {

@@ -62,7 +62,10 @@ public final class StorageFixture implements Executor {
   /** Returns the block at {@code sequence} of one fixed chain. */
   public static LogRecord createBlockRecord(long sequence) {
     ByteString block = createBlock(sequence, getBlockHash(sequence - 1));
-    return LogRecord.newBuilder().setBlock(BlockData.newBuilder().setBlock(block)).build();
+    return LogRecord.newBuilder()
+        .setBlock(BlockData.newBuilder().setBlock(block))
+        .setBlockDigest(ConsensusEncoding.computeBlockDigest(block))
+        .build();
   }
 
   public static LogRecord createCertificateRecord(long epoch, long sequence) {

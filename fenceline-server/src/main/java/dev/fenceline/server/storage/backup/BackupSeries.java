@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.file.DurableFiles;
-import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -54,7 +53,7 @@ public final class BackupSeries {
 
   /**
    * Adds a verified backup, and only then deletes all but the newest {@code keepCount}. Nothing is
-   * deleted while the group awaits the acceptance of a restore, which may have to be repeated.
+   * deleted while the group is suspended, since its restore may have to be repeated.
    */
   public Result addBackup(Path dataPath, Duration commitTimeout, int keepCount)
       throws IOException, InterruptedException {
@@ -81,9 +80,8 @@ public final class BackupSeries {
       Path output = directory.resolve(formatNextName(existing));
       DurableFiles.renameFile(partial, output);
       LogSummary log = LogSummary.readSummary(output.resolve(DataDirectory.LOG_DIRECTORY));
-      boolean isRestorePending = !log.pendingRestore().equals(Restore.getDefaultInstance());
       return new Result(
-          output, manifest, isRestorePending ? List.of() : deleteOldest(earlier, keepCount - 1));
+          output, manifest, log.isSuspended() ? List.of() : deleteOldest(earlier, keepCount - 1));
     }
   }
 

@@ -2,15 +2,14 @@ package dev.fenceline.server.storage.backup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.fenceline.consensus.ConsensusEncoding;
-import dev.fenceline.protocol.wire.Block;
+import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StorageException;
 import dev.fenceline.server.storage.log.LogReader;
-import dev.fenceline.server.storage.rocks.StateVerifier;
+import dev.fenceline.server.storage.rocks.ReadOnlyState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -36,18 +35,19 @@ final class BackupVerifier {
    * @param libraryDirectory where RocksDB's native library may be unpacked
    */
   static LogSummary verifyCopy(Path copy, String source, Path libraryDirectory) throws IOException {
-    StateVerifier.Summary state;
+    boolean hasCompleteHistory;
     LogSummary summary;
-    try {
-      state =
-          StateVerifier.verifyState(copy.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory);
+    try (var state =
+        new ReadOnlyState(copy.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory)) {
+      state.verifyChecksums();
+      hasCompleteHistory = StoredHistory.isComplete(state);
       Path log = copy.resolve(DataDirectory.LOG_DIRECTORY);
       summary = LogSummary.readSummary(log);
-      checkBlocks(log, state.sequence(), summary.certified());
+      checkBlocks(log, state.readSequence(), summary.certified());
     } catch (IOException | StorageException exception) {
       throw new IOException(source + " is damaged: " + exception.getMessage(), exception);
     }
-    if (!state.hasCompleteHistory()) {
+    if (!hasCompleteHistory) {
       throw new IncompleteReplicaException(
           source
               + " lacks history that its replica is still fetching; back up another replica, or try again later");
@@ -81,12 +81,8 @@ final class BackupVerifier {
   private void addRecord(LogRecord record) {
     try {
       if (record.hasBlock()) {
-        ByteString block = record.getBlock().getBlock();
-        ByteString parentHash = Block.parseFrom(block).getParentHash();
-        parentHashesByHash.put(
-            ConsensusEncoding.computeBlockHash(
-                parentHash, ConsensusEncoding.computeBlockDigest(block)),
-            parentHash);
+        BlockChain.LoggedBlock logged = BlockChain.parseBlock(record);
+        parentHashesByHash.put(logged.hash(), logged.block().getParentHash());
       } else if (record.hasPrepareCertificate()) {
         BlockId block = record.getPrepareCertificate().getBlock();
         addCertificate(block.getEpoch(), block.getSequence(), block.getHash());

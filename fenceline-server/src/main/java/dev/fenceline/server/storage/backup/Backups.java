@@ -16,8 +16,8 @@ import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.log.DamagedLogException;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.log.LogReader;
+import dev.fenceline.server.storage.rocks.ReadOnlyState;
 import dev.fenceline.server.storage.rocks.StateFiles;
-import dev.fenceline.server.storage.rocks.StateVerifier;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -214,18 +214,15 @@ public final class Backups {
   }
 
   /** Returns what the backup in {@code input} keeps up to {@code restorePoint}. */
-  public static RestartChoice.Input<Path> readCutInput(Path input, long restorePoint)
-      throws IOException {
-    Path libraryDirectory = Files.createTempDirectory("fenceline-restore");
-    try {
+  public static RestartChoice.Input<Path> readCutInput(
+      Path input, long restorePoint, Path libraryDirectory) throws IOException {
+    try (var state =
+        new ReadOnlyState(input.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory)) {
       return DroppedBlocks.createCutInput(
           input,
           LogSummary.readSummary(input.resolve(DataDirectory.LOG_DIRECTORY), restorePoint),
-          StateVerifier.verifyState(input.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory)
-              .sequence(),
+          state.readSequence(),
           restorePoint);
-    } finally {
-      DurableFiles.deleteRecursively(libraryDirectory);
     }
   }
 

@@ -19,11 +19,12 @@ public final class DroppedBlocks {
   public static OptionalLong findRestorePoint(LogSummary log, List<Restore> restores) {
     BlockId committed = log.committed();
     Restore pending = log.pendingRestore();
-    // The blocks of an unsigned restore are not those that a later restore has kept.
-    long maxSequence = pending.getRestartEpoch() == 0 ? Long.MAX_VALUE : pending.getKeptSequence();
+    // An unsigned restore has added no commit, and a restart from its blocks keeps the same cut.
+    long lastSequence =
+        pending.getRestartEpoch() == 0 ? committed.getSequence() : pending.getKeptSequence();
     return restores.stream()
-        .filter(restore -> Restores.isLost(restore, committed.getEpoch(), committed.getSequence()))
-        .mapToLong(restore -> Math.min(restore.getKeptSequence(), maxSequence))
+        .filter(restore -> Restores.isLost(restore, committed.getEpoch(), lastSequence))
+        .mapToLong(Restore::getKeptSequence)
         .min();
   }
 
@@ -48,7 +49,8 @@ public final class DroppedBlocks {
         backup,
         checkpointSequence > restorePoint
             ? LogSummary.EMPTY
-            : new LogSummary(remaining.epoch(), kept, kept, remaining.pendingRestore()),
+            : new LogSummary(
+                remaining.epoch(), kept, kept, remaining.pendingRestore(), remaining.isSuspended()),
         List.of());
   }
 }

@@ -21,14 +21,17 @@ import java.util.function.BinaryOperator;
  * @param certified the rank of the highest certificate or commit proof
  * @param committed the rank of the highest commit proof
  * @param pendingRestore the unsigned restore that this proof declares, or the default instance
+ * @param isSuspended whether the group has yet to resume after a restore, signed or not
  */
-public record LogSummary(long epoch, BlockId certified, BlockId committed, Restore pendingRestore) {
+public record LogSummary(
+    long epoch, BlockId certified, BlockId committed, Restore pendingRestore, boolean isSuspended) {
   public static final LogSummary EMPTY =
       new LogSummary(
           0,
           BlockId.getDefaultInstance(),
           BlockId.getDefaultInstance(),
-          Restore.getDefaultInstance());
+          Restore.getDefaultInstance(),
+          false);
 
   static final Comparator<BlockId> BY_RANK =
       Comparator.comparingLong(BlockId::getEpoch).thenComparingLong(BlockId::getSequence);
@@ -88,7 +91,8 @@ public record LogSummary(long epoch, BlockId certified, BlockId committed, Resto
         Math.max(epoch, record.getVoting().getEpochProof().getEpoch()),
         maximum.apply(certified, maximum.apply(prepared, proven)),
         proven,
-        isAboveCommit(rank) ? declared : pendingRestore);
+        isAboveCommit(rank) ? declared : pendingRestore,
+        isAboveCommit(rank) ? receipt.getIsSuspended() : isSuspended);
   }
 
   static BlockId createRank(long epoch, long sequence) {

@@ -60,6 +60,8 @@ public record RestartChoice<T>(Input<T> input, @Nullable String lossCause) {
     Function<LogSummary, Long> getPendingEpoch =
         log ->
             log.pendingRestore().getRestartEpoch() > acceptedEpoch
+                    || log.pendingRestore().getRestartEpoch()
+                        < membership.getAcceptedRestartEpoch(group)
                 ? log.pendingRestore().getRestartEpoch()
                 : 0;
     Function<LogSummary, BlockId> getKeptRank =
@@ -111,6 +113,11 @@ public record RestartChoice<T>(Input<T> input, @Nullable String lossCause) {
     long survivorCount =
         inputs.stream()
             .filter(input -> input.log().epoch() >= historyEpoch)
+            // A retired replica may have rejoined on an empty disk since, which takes 7 epochs.
+            .filter(
+                input ->
+                    input.log().certified().getEpoch() + Quorums.GROUP_SIZE
+                        > highest.certified().getEpoch())
             .flatMap(input -> input.finalIndexes().stream())
             .distinct()
             .count();

@@ -85,6 +85,10 @@ final class Database {
   }
 
   ColumnFamilyHandle selectFamily(byte[] key) {
+    return selectFamily(families, key);
+  }
+
+  static ColumnFamilyHandle selectFamily(List<ColumnFamilyHandle> families, byte[] key) {
     return families.get(isOutboxKey(key) ? 1 : 0);
   }
 
@@ -139,16 +143,29 @@ final class Database {
   }
 
   void scan(ReadOptions source, byte[] fromKey, byte[] toKey, StateReader.RowVisitor visitor) {
+    try {
+      scanRows(rocks, families, source, fromKey, toKey, visitor);
+    } catch (RocksDBException exception) {
+      throw reportFailure("read", exception);
+    }
+  }
+
+  static void scanRows(
+      RocksDB rocks,
+      List<ColumnFamilyHandle> families,
+      ReadOptions source,
+      byte[] fromKey,
+      byte[] toKey,
+      StateReader.RowVisitor visitor)
+      throws RocksDBException {
     try (Slice upperBound = new Slice(toKey);
         ReadOptions options = new ReadOptions(source).setIterateUpperBound(upperBound);
-        RocksIterator rows = rocks.newIterator(selectFamily(fromKey), options)) {
+        RocksIterator rows = rocks.newIterator(selectFamily(families, fromKey), options)) {
       rows.seek(fromKey.length == 0 ? new byte[1] : fromKey);
       while (rows.isValid() && visitor.visitRow(rows.key(), rows.value())) {
         rows.next();
       }
       rows.status();
-    } catch (RocksDBException exception) {
-      throw reportFailure("read", exception);
     }
   }
 

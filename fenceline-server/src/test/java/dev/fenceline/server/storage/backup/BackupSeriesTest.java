@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.file.DurableFiles;
@@ -29,6 +30,8 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupSeriesTest {
   private static final byte[] KEY = StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 5);
@@ -111,15 +114,21 @@ class BackupSeriesTest {
     assertThat(addBackup(1).deleted()).hasSize(2).contains(first.directory());
   }
 
-  @Test
-  void deletesNothingWhileARestoreAwaitsItsAcceptance() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "signature"})
+  void deletesNothingWhileTheGroupIsSuspended(String operatorSignature) throws Exception {
     BackupSeries.Result first = addBackup(1);
     Receipt receipt =
         Receipt.newBuilder()
             .setEpoch(1000)
             .setSequence(6)
             .setBlockHash(StorageFixture.getBlockHash(6))
-            .addRestores(Restore.newBuilder().setRestartEpoch(1000).setKeptSequence(5))
+            .addRestores(
+                Restore.newBuilder()
+                    .setRestartEpoch(1000)
+                    .setKeptSequence(5)
+                    .setOperatorSignature(ByteString.copyFromUtf8(operatorSignature)))
+            .setIsSuspended(true)
             .build();
     try (DataDirectory data = StorageFixture.openDirectory(source);
         FileLog log = fixture.openLog(data)) {

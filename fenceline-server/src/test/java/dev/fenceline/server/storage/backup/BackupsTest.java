@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.consensus.ConsensusEncoding;
 import dev.fenceline.engine.retention.StoredHistory;
 import dev.fenceline.engine.state.Checkpoint;
 import dev.fenceline.engine.state.StateReader;
@@ -98,6 +99,30 @@ class BackupsTest {
   }
 
   @Test
+  void refusesALoggedBlockWithTheDigestOfAnother() throws Exception {
+    LogRecord forged =
+        StorageFixture.createBlockRecord(9).toBuilder()
+            .setBlockDigest(StorageFixture.createBlockRecord(8).getBlockDigest())
+            .build();
+    try (DataDirectory data = openDirectory(path.resolve("source"));
+        FileLog log = fixture.openLog(data)) {
+      log.append(forged);
+      fixture.syncLog(log);
+
+      assertThatThrownBy(
+              () ->
+                  Backups.createBackup(
+                      data.getPath(),
+                      CLUSTER_ID,
+                      REPLICA,
+                      path.resolve("forged"),
+                      Duration.ZERO,
+                      false))
+          .hasMessageContaining("block_digest");
+    }
+  }
+
+  @Test
   void countsNoRestoredDirectoryAsASurvivorBeforeItsFirstCommit() throws IOException {
     Path target = path.resolve("target");
     try (DataDirectory data = openDirectory(target)) {
@@ -120,7 +145,8 @@ class BackupsTest {
                   1000,
                   StorageFixture.createCertificateRecord(2, 8).getPrepareCertificate().getBlock(),
                   BlockId.getDefaultInstance(),
-                  Restore.getDefaultInstance()));
+                  Restore.getDefaultInstance(),
+                  false));
       assertThat(RestartMarker.readEpoch(data)).isEqualTo(1000);
       try (FileLog log = fixture.openLog(data)) {
         assertThat(log.mayHaveLostRecords()).isFalse();
@@ -245,7 +271,11 @@ class BackupsTest {
   @Test
   void refusesAReplacedBlockInPlaceOfTheCertifiedOne() throws IOException {
     LogRecord.Builder replaced = LogRecord.newBuilder();
-    replaced.getBlockBuilder().setBlock(Block.newBuilder().setSequence(9).build().toByteString());
+    ByteString block = Block.newBuilder().setSequence(9).build().toByteString();
+    replaced
+        .setBlockDigest(ConsensusEncoding.computeBlockDigest(block))
+        .getBlockBuilder()
+        .setBlock(block);
     try (DataDirectory data = openDirectory(path.resolve("source"));
         FileLog log = fixture.openLog(data)) {
       log.append(replaced.build());

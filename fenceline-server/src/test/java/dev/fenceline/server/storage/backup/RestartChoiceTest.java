@@ -9,7 +9,10 @@ import dev.fenceline.protocol.wire.LogRecord;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestartChoiceTest {
   private static final LogSummary LAGGING = createLog(1, 8, 1, 8);
@@ -95,6 +98,26 @@ class RestartChoiceTest {
         .isEqualTo(new RestartChoice<>(createInput(resumed, 2), null));
   }
 
+  @Test
+  void countsNoFinalBackupWhoseReplicaMayHaveRejoinedSince() {
+    RestartChoice<String> choice =
+        chooseBackup(List.of(createInput(LAGGING, 0), createInput(createLog(8, 20, 8, 19), 1, 2)));
+
+    assertThat(choice.getKeptSequence()).isEqualTo(19);
+    assertThat(choice.lossCause()).contains("of 2 intact replicas");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 8", "9, ", "12, "})
+  void cutsABackupOfAnUnsignedRestoreOnlyIfItsKeptBlocksAreDropped(
+      long keptSequence, Long expected) {
+    Restore later =
+        Restore.newBuilder().setRestartEpoch(2000).setKeptSequence(keptSequence).build();
+
+    assertThat(DroppedBlocks.findRestorePoint(createSuspendedLog(9), List.of(later)))
+        .isEqualTo(expected == null ? OptionalLong.empty() : OptionalLong.of(expected));
+  }
+
   private static LogSummary createSuspendedLog(long keptSequence) {
     Receipt.Builder receipt = Receipt.newBuilder().setEpoch(1000).setSequence(20);
     receipt
@@ -121,6 +144,7 @@ class RestartChoiceTest {
         certifiedEpoch,
         BlockId.newBuilder().setEpoch(certifiedEpoch).setSequence(certifiedSequence).build(),
         BlockId.newBuilder().setEpoch(committedEpoch).setSequence(committedSequence).build(),
-        Restore.getDefaultInstance());
+        Restore.getDefaultInstance(),
+        false);
   }
 }
