@@ -111,6 +111,71 @@ class LeaseRetentionTest {
   }
 
   @Test
+  void promisesOnlyTheRetentionOfAParticipantThatAppliedItsPartBeforeAnOutage() {
+    Attempt attempt =
+        createAttempt(
+                cluster.createDecision(),
+                acquireLease(HOME_BERTH, 0, START_TIME + 10),
+                postLine(ACCOUNT, 1))
+            .setIsParallel(true)
+            .build();
+    Reply homeVote = cluster.commitAttempt(attempt);
+    cluster.reserveAttempt(1, attempt);
+    Request.Builder votes = Request.newBuilder();
+    votes
+        .getCertifiedResultsBuilder()
+        .setProof(homeVote.certificate().getProof())
+        .addVotes(homeVote.certificate().getIncluded());
+    participant.submitRequest(Principal.ofReplica(1, 0), votes.build());
+    assertThat(participant.readResource(ACCOUNT).getBalance()).isOne();
+    long verdictTime = START_TIME + RETENTION_SECONDS;
+    pruneAt(verdictTime);
+    DecisionOutcome outcome = commitInBothGroups(attempt).getOutcome();
+
+    long retainedUntil = computeRetainedUntil(cluster.commitAttempt(attempt));
+
+    assertThat(retainedUntil).isEqualTo(START_TIME + 10 + RETENTION_SECONDS);
+    pruneAt(retainedUntil);
+    assertRetained(attempt.getDecision(), outcome, home, participant);
+    // A retry that has waited for the verdict must still find it.
+    pruneAt(verdictTime + RETENTION_SECONDS);
+    assertRetained(attempt.getDecision(), outcome, home);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V3, false", "V5, false", "V5, true"})
+  void promisesOnlyTheRetentionOfAParticipantThatStaysAtVersion3(
+      RulesVersion homeRules, boolean isParallel) {
+    participant.rules = RulesVersion.V3;
+    home.rules = homeRules;
+    Attempt booking = createBooking().toBuilder().setIsParallel(isParallel).build();
+    DecisionOutcome outcome = commitInBothGroups(booking).getOutcome();
+    home.rules = RulesVersion.V5;
+
+    long retainedUntil = computeRetainedUntil(cluster.commitAttempt(booking));
+
+    assertThat(retainedUntil).isEqualTo(START_TIME + RETENTION_SECONDS);
+    pruneAt(retainedUntil - 1);
+    assertRetained(booking.getDecision(), outcome, home, participant);
+  }
+
+  @Test
+  void keepsAPartThatAFaultyCompensationHasOutsideTheGroupsOfItsOriginal() {
+    Attempt booking = cluster.createAttempt(acquireLease(HOME_BERTH, 0, LEASE_END));
+    cluster.commitAttempt(booking);
+    Attempt compensation = createCompensation(booking.getDecision()).clearRetentionDate().build();
+
+    pruneAt(computeRetainedUntil(commitInBothGroups(compensation)));
+
+    assertThat(
+            readApplied(participant, compensation.getDecision())
+                .getAppliedEffects()
+                .getAppliedList())
+        .hasSize(1)
+        .isEqualTo(participant.appliedResults);
+  }
+
+  @Test
   void keepsACommitFor400DaysAtMost() {
     Attempt attempt = cluster.createAttempt(acquireLease(HOME_BERTH, 0, Long.MAX_VALUE));
     Reply verdict = cluster.commitAttempt(attempt);

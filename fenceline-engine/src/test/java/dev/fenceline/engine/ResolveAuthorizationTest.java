@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.attempt.AttemptResolution;
 import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ReleaseReason;
+import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Verdict;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -81,8 +84,12 @@ class ResolveAuthorizationTest {
 
   @Test
   void limitsTheReportsOfOneReplicaUntilTheyExpire() {
-    for (int index = 0; index < AttemptResolution.MAX_REPORTS_PER_REPLICA; index++) {
-      resolveAttempt(REPLICA, withDistantDate(createAttempt()));
+    int batchSize = Limits.MAX_REQUESTS_PER_BATCH;
+    for (int count = 0; count < AttemptResolution.REPORT_LIMITS.maxCount(); count += batchSize) {
+      Request[] reports = new Request[batchSize];
+      Arrays.setAll(reports, _ -> TestCluster.createResolve(withDistantDate(createAttempt())));
+      assertThat(home.executeBlock(List.of(home.createBatch(REPLICA, reports))))
+          .allMatch(reply -> reply.result().hasVerdict());
     }
     Attempt attempt = withHomeExpiry(createAttempt(), Long.MAX_VALUE);
     assertThat(cluster.resolveAttempt(REPLICA, attempt).getErrorCode())

@@ -98,6 +98,11 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  /** Returns whether a batch of Resolve requests is within its limits for any valid attempts. */
+  public boolean exemptsResolvedFencesFromValueLimit() {
+    return isAtLeast(V5);
+  }
+
   public boolean isAtLeast(ProtocolVersion other) {
     return getNumber() >= other.getNumber();
   }

@@ -191,11 +191,13 @@ final class AttemptEvaluation {
   private EncodedVerdict commitCandidate(int index, @Nullable ResolvedPart part) {
     long timestamp = state.clock.issueCommitTimestamp();
     long lastLeaseEnd = part == null ? 0 : part.findLastLeaseEnd();
+    boolean hasVersion3Vote = false;
 
     for (PartReference reference : attempt.listPartsIfRemote(index)) {
       if (reference.getGroup() != state.group) {
         state.retention.recordCommit(reference.getGroup(), attempt.getRetentionDate());
         CandidateVote vote = findCandidateVote(reference.getGroup(), index);
+        hasVersion3Vote |= !vote.hasLastLeaseEnd();
         lastLeaseEnd =
             Math.max(
                 lastLeaseEnd,
@@ -205,6 +207,9 @@ final class AttemptEvaluation {
       }
     }
     state.decisions.retainCommit(decisionId, lastLeaseEnd);
+    if (hasVersion3Vote && state.rules.reportsCommonRetention()) {
+      state.decisions.limitGuaranteedLeaseEnd(decisionId, 0);
+    }
     if (part != null) {
       Commit commit = Commit.createWinner(attempt, decisionId, index, timestamp, part);
       commit.isHome = true;

@@ -31,10 +31,16 @@ import org.jspecify.annotations.Nullable;
  * state nor leave a row. See journal/resolve-authorization.md.
  */
 public final class AttemptResolution {
-  public static final int MAX_REPORTS_PER_REPLICA = 128;
+  /** A replica's share of {@link ExpiringRecords}, and how long a report counts. */
+  public record ReportLimits(int maxCount, long lifetimeMs) {}
 
-  /** Longer than the 7 s in which a replica's {@code Resolver} tries each member of the home. */
-  private static final long REPORT_LIFETIME_MS = 10_000;
+  /**
+   * Each replica reports its own random samples. They overlap only if the home keeps a large part
+   * of the reservations, for longer than the 50 s between the batches of a follower that backs off.
+   */
+  public static final ReportLimits REPORT_LIMITS = new ReportLimits(1 << 13, 60_000);
+
+  private static final ReportLimits VERSION_4_REPORT_LIMITS = new ReportLimits(128, 10_000);
 
   private static final Release OUT_OF_RETENTION =
       Results.createRelease(ReleaseReason.OUT_OF_RETENTION);
@@ -164,17 +170,20 @@ public final class AttemptResolution {
       }
     }
     if (reportCount < Quorums.WEAK_QUORUM) {
-      if (state.recentRecords.getRecordCount(owner) >= MAX_REPORTS_PER_REPLICA) {
+      boolean keepsAll = state.rules.keepsReportsOfAllReservations();
+      ReportLimits limits = keepsAll ? REPORT_LIMITS : VERSION_4_REPORT_LIMITS;
+      int recordCount = state.recentRecords.getRecordCount(owner);
+      if (recordCount >= limits.maxCount() || (keepsAll && state.lacksRecordMemory(owner))) {
         throw new RefusalException(
             ErrorCode.RESOURCE_EXHAUSTED,
             ReasonCode.TOO_MANY_REPORTS,
             sender,
-            MAX_REPORTS_PER_REPLICA);
+            Math.min(recordCount, limits.maxCount()));
       }
       state.recentRecords.addRecord(
           createReportKey(sender.index()),
           ByteString.EMPTY,
-          state.clock.getNowMs() + REPORT_LIFETIME_MS,
+          state.clock.getNowMs() + limits.lifetimeMs(),
           owner);
     }
     return reportCount;

@@ -208,6 +208,10 @@ public final class ParallelAttempts {
       state.reservations.markChanged(reserved);
     } else if (isHome(reserved)) {
       recordVerdict(reserved, verdict);
+      if (verdict.hasOutcome() && state.rules.reportsCommonRetention()) {
+        // A late verdict extends the retention only in the groups that learn it late.
+        state.decisions.limitGuaranteedLeaseEnd(reserved.decisionId(), verdict.getLastLeaseEnd());
+      }
     } else {
       applyVerdict(reserved, verdict);
       state.reservations.addReservation(reserved.withoutParts(state.clock));

@@ -15,6 +15,7 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -250,13 +251,22 @@ public final class Settlements {
               winner.attempt(), winner.decisionId(), index, outcome.getCommitTimestamp(), part);
       commit.isHome = winner.attempt().homeGroup() == state.group;
       commit.admittedTimestamp = winner.proposedTimestamp();
-      if (state.ownership.hasMoves() && winner.attempt().isCompensation()) {
-        state.decisions.retainCompensation(
-            winner.decisionId(), winner.attempt().getRetentionDate());
+      if (winner.attempt().isCompensation()) {
+        retainCompensation(winner);
       }
       LeaseOrigins.assignOrigins(state, winner.attempt(), commit);
       state.commitOrder.addCommit(commit);
       state.restores.onReservationCommitted(winner, outcome.getCommitTimestamp());
+    }
+  }
+
+  private void retainCompensation(ReservedAttempt winner) {
+    long retentionDate = winner.attempt().getRetentionDate();
+    if (state.rules.retainsForeignCompensationsLongest()
+        && !state.retention.isPruned(retentionDate)) {
+      state.decisions.retainCompensation(winner.decisionId(), RetentionPolicy.UNKNOWN_LEASE_END);
+    } else if (state.ownership.hasMoves()) {
+      state.decisions.retainCompensation(winner.decisionId(), retentionDate);
     }
   }
 

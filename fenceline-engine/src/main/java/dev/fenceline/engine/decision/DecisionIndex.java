@@ -61,6 +61,7 @@ public final class DecisionIndex {
 
   public DecisionIndex(
       ClusterConfig config,
+      int group,
       ExecutionRules rules,
       StateReader reader,
       WriteBuffer rows,
@@ -75,7 +76,14 @@ public final class DecisionIndex {
     copies = new AppliedCopies(rows, outbox, retention);
     migration =
         new DecisionMigration(
-            rows, datedRows, namedRows, copies, retention, state.getDecisionMigration());
+            group,
+            rules,
+            rows,
+            datedRows,
+            namedRows,
+            copies,
+            retention,
+            state.getDecisionMigration());
     transfer = new DecisionTransfer(this, rows, namedRows, retention);
   }
 
@@ -267,13 +275,13 @@ public final class DecisionIndex {
   }
 
   /**
-   * Keeps a compensation's part in a group that has no part of the original, since its zone has
-   * moved.
+   * Keeps a compensation's part in a group that has no part of the original, since a zone has moved
+   * or the coordinator is faulty.
    */
-  public void retainCompensation(RowKey decisionId, long retentionDate) {
+  public void retainCompensation(RowKey decisionId, long leaseEnd) {
     NamedDecisionRow row = readNamedRow(decisionId);
-    if (!row.hasLastLeaseEnd() && retentionDate > row.getDate()) {
-      namedRows.putRow(decisionId, row.toBuilder().setLastLeaseEnd(retentionDate).build());
+    if (!row.hasLastLeaseEnd() && leaseEnd > row.getDate()) {
+      namedRows.putRow(decisionId, row.toBuilder().setLastLeaseEnd(leaseEnd).build());
     }
   }
 

@@ -5,6 +5,7 @@ import dev.fenceline.engine.access.BlockBudget;
 import dev.fenceline.engine.resource.Commit;
 import dev.fenceline.engine.retention.AppliedCopies;
 import dev.fenceline.engine.retention.Retention;
+import dev.fenceline.engine.rules.ExecutionRules;
 import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
@@ -34,9 +35,11 @@ public final class DecisionMigration {
   public static final int MAX_ROWS_PER_STEP = 256;
   private static final int MAX_BLOCK_BYTES_PER_STEP = 8 << 20;
 
-  /** A participant may switch later than the home by the retention divided by this. */
+  /** Rules version 4 assumes that all groups switch within the retention divided by this. */
   private static final int MAX_SWITCH_LAG_DIVISOR = 2;
 
+  private final int group;
+  private final ExecutionRules rules;
   private final WriteBuffer rows;
   private final DatedDecisionRows datedRows;
   private final NamedDecisionRows namedRows;
@@ -46,12 +49,16 @@ public final class DecisionMigration {
   private long blockByteCount;
 
   DecisionMigration(
+      int group,
+      ExecutionRules rules,
       WriteBuffer rows,
       DatedDecisionRows datedRows,
       NamedDecisionRows namedRows,
       AppliedCopies copies,
       Retention retention,
       DecisionMigrationState state) {
+    this.group = group;
+    this.rules = rules;
     this.rows = rows;
     this.datedRows = datedRows;
     this.namedRows = namedRows;
@@ -100,9 +107,16 @@ public final class DecisionMigration {
     return row.build();
   }
 
-  /** Earlier rules prune a commit's blocks by their time, before they prune its date. */
+  /**
+   * Earlier rules prune a commit's blocks by their time, before they prune its date. Another group
+   * can switch at any later time.
+   */
   private boolean mayBePrunedAtSwitch(long date, DecisionOutcome outcome) {
     long retentionSeconds = retention.policy.retentionSeconds();
+    if (rules.reportsCommonRetention()
+        && outcome.getBranch().getPartsList().stream().anyMatch(part -> part.getGroup() != group)) {
+      return true;
+    }
     return outcome.getKind() == OutcomeKind.COMMITTED
         && retention.policy.computeRetentionStart(date, 0, outcome.getCommitTimestamp())
                 + retentionSeconds

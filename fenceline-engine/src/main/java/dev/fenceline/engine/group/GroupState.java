@@ -154,7 +154,14 @@ public final class GroupState {
     outbox = new Outbox(reader, lastReceipt.getSequence());
     decisions =
         new DecisionIndex(
-            config, rules, reader, new WriteBuffer(reader, hashSeed), outbox, retention, row);
+            config,
+            group,
+            rules,
+            reader,
+            new WriteBuffer(reader, hashSeed),
+            outbox,
+            retention,
+            row);
     sharedConsumers = new SharedConsumers(this, reader);
     commandReports = new CommandReports(this, new WriteBuffer(reader, hashSeed));
     quotas = new Quotas(config, rules);

@@ -171,6 +171,11 @@ public final class ExecutionRules {
     return version.isAtLeast(V4);
   }
 
+  /** A home keeps a replica's reports for all reservations that a quota allows, and for longer. */
+  public boolean keepsReportsOfAllReservations() {
+    return version.isAtLeast(V5);
+  }
+
   // The block budget
 
   public boolean hasBlockBudget() {
@@ -236,6 +241,16 @@ public final class ExecutionRules {
 
   public boolean retainsCommitsByLeaseEnd() {
     return version.isAtLeast(V4);
+  }
+
+  /** A home reports only the retention that every other group of a commit is known to have. */
+  public boolean reportsCommonRetention() {
+    return version.isAtLeast(V5);
+  }
+
+  /** A group without a part of the original does not trust a compensation's retention date. */
+  public boolean retainsForeignCompensationsLongest() {
+    return version.isAtLeast(V5);
   }
 
   public boolean releasesStaleImplicitDates() {

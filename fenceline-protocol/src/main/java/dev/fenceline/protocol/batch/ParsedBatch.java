@@ -49,6 +49,9 @@ public record ParsedBatch(
   private static final int FREE_VALUES_PER_REQUEST = 8;
   private static final int MIN_BYTES_PER_VALUE = 5;
 
+  /** A fence and its list of lease origins. */
+  private static final int VALUES_PER_FENCE = 2;
+
   /** A request, with its attempt if it is a commit, reserve or resolve request. */
   public static final class ParsedRequest {
     private static final byte[] NO_REFERENCES = {};
@@ -171,12 +174,29 @@ public record ParsedBatch(
     int maxValueCount =
         FREE_VALUES_PER_REQUEST * batch.requests.size()
             + signed.getBody().size() / MIN_BYTES_PER_VALUE;
+    if (config.getProtocolVersion().exemptsResolvedFencesFromValueLimit()) {
+      maxValueCount += VALUES_PER_FENCE * batch.countResolvedFences();
+    }
     if (valueCount > maxValueCount) {
       throw new IllegalArgumentException(
           "the batch has %d values; the limit for its size is %d"
               .formatted(valueCount, maxValueCount));
     }
     return batch;
+  }
+
+  /**
+   * Fences are the only values of an attempt that can exceed its share of the limit. The batch that
+   * reserved the attempt may have had other bytes to cover them, and its Resolve has none.
+   */
+  private int countResolvedFences() {
+    int fenceCount = 0;
+    for (ParsedRequest request : requests) {
+      if (request.kind == Request.KindCase.RESOLVE && request.attempt != null) {
+        fenceCount += request.attempt.attempt().getFencesCount();
+      }
+    }
+    return fenceCount;
   }
 
   /** Returns whether a field of the batch needs a later protocol version than {@code version}. */

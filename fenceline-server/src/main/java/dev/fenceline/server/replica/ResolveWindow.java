@@ -57,6 +57,11 @@ final class ResolveWindow {
     }
   }
 
+  /** Returns whether the last batch has a reply with results, however late. */
+  boolean isAnswered() {
+    return isAnswered;
+  }
+
   boolean hasPendingAnswer() {
     return answerDigest != null && isBatchPending.test(answerDigest);
   }

@@ -78,6 +78,9 @@ final class Resolver {
     final Principal replica;
     int usedRoundCount;
 
+    /** The round of the first batch of Resolve requests to this replica, once there is one. */
+    long firstResolveRound = Long.MAX_VALUE;
+
     Selection(Principal replica) {
       this.replica = replica;
     }
@@ -289,7 +292,9 @@ final class Resolver {
   /** A valid reply may be a replay, so the replica asked changes for as long as requests remain. */
   private void sendRequests(int group, List<Request> requests, int subscriptionMs) {
     Selection selection = selections.get(group);
-    if (selection == null || selection.usedRoundCount >= ROUNDS_PER_REPLICA) {
+    if (selection == null
+        || selection.usedRoundCount >= ROUNDS_PER_REPLICA
+        || canSkipSilentReplica(group, selection)) {
       selection = new Selection(selectReplica(group, selection));
       selections.put(group, selection);
     }
@@ -311,6 +316,7 @@ final class Resolver {
     }
     if (!resolves.isEmpty()) {
       ResolveWindow window = getWindow(group);
+      selection.firstResolveRound = Math.min(selection.firstResolveRound, round);
       // A new leader knows that results are lost.
       int maxCount =
           subscriptionMs != 0
@@ -319,6 +325,16 @@ final class Resolver {
       window.recordBatch(
           sendBatch(connection, sampleBatch(resolves, maxCount), subscriptionMs), round);
     }
+  }
+
+  /**
+   * Each further batch to a silent replica would double the backoff. Its group may also be
+   * overloaded, so the skip opens no connection.
+   */
+  private boolean canSkipSilentReplica(int group, Selection selection) {
+    return round - ROUNDS_PER_REPLICA >= selection.firstResolveRound
+        && !getWindow(group).isAnswered()
+        && links.isConnected(selectReplica(group, selection));
   }
 
   private ResolveWindow getWindow(int group) {
