@@ -8,4 +8,6 @@ The replica exited with "the outbox has no row".
 **Fix.** The check looks at the rows of the decision and of its compensation, whatever their date. A pruned decision counts as missing while any pruning is not stored, since a rollback could bring its row back.
 The log's replay uses the same check, so a replica that has logged such a read waits for the block too.
 
-**Test.** `MissingResultsTest.lacksACommitThatOutlivesItsPrunedDate`.
+A restore's inspection can read applied effects too, and was not checked at all. The list of such requests moved from the server to the engine's `HistoryReads`.
+
+**Tests.** `MissingResultsTest`: `lacksACommitThatOutlivesItsPrunedDate`, `lacksTheCommitsThatARestoreInspects`.

@@ -487,6 +487,6 @@ final class BlockExecutor {
       throws RefusalException {
     Authorizer.checkRole(
         sender.equals(Principal.OPERATOR), sender, ReasonCode.ACTION_RESUME_PRUNING);
-    state.retention.resumePruning(request.getPausedAtSequence());
+    state.retention.resumePruning(request.getPausedAtSequence(), state.rules);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Attempt;
@@ -94,6 +95,22 @@ class MissingResultsTest {
     assertThat(group.store.countRows(KeySpace.APPLIED_COPY)).isZero();
     assertThat(lacksResults(query, sequence + 1)).isTrue();
     assertThat(lacksResults(query, sequence)).isFalse();
+  }
+
+  /** An inspection reads the applied effects of a part that a restore has marked as missing. */
+  @Test
+  void lacksTheCommitsThatARestoreInspects() {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getRestoreBuilder()
+        .getInspectBuilder()
+        .addPartsBuilder()
+        .setDecision(commitEffects(FREE_LINE).getAppliedEffects());
+    long sequence = group.engine.getLastReceipt().getSequence();
+    ParsedBatch batch = group.createBatch(Principal.OPERATOR, request.build());
+
+    assertThat(HistoryReads.canExecute(batch, () -> sequence + 1, () -> group.engine)).isFalse();
+    assertThat(HistoryReads.canExecute(batch, () -> sequence, () -> group.engine)).isTrue();
   }
 
   private Query commitEffects(Effect... effects) {

@@ -360,6 +360,77 @@ class RetentionTest {
         .isLessThanOrEqualTo(cluster.timeMs + toleranceMs);
   }
 
+  @Test
+  void keepsItsBlocksWhenPruningResumesAfterABackwardJumpInFirstRetentionPeriod() {
+    Attempt attempt = cluster.createAttempt(postLine(HOME_ACCOUNT, 1));
+    cluster.commitAttempt(attempt);
+    home.clockSkewMs = -HOUR_MS;
+    home.acknowledgeBlocks(0);
+    home.clockSkewMs = 0;
+    home.acknowledgeBlocks(0);
+
+    resumePruning(Principal.OPERATOR, home.engine.getPruningPausedAtSequence());
+    home.acknowledgeBlocks(0);
+
+    assertThat(home.engine.getPruningPausedAtSequence()).isZero();
+    assertThat(home.engine.getPrunedSequence()).isZero();
+    advanceTime(100_000);
+    assertThat(home.engine.getPrunedSequence()).isPositive();
+  }
+
+  @Test
+  void compensatesACommitOfADateAboveTheCeilingAfterTheClocksHaveReturned() {
+    advanceTime(0);
+    cluster.groups.forEach(group -> group.clockSkewMs = 1000 * HOUR_MS);
+    DecisionKey.Builder decision =
+        cluster.createDecision().toBuilder().setDate((cluster.timeMs + 1000 * HOUR_MS) / 1000);
+    assertThat(commitLine(decision.build(), 1).getOutcome().hasBranch()).isTrue();
+    cluster.groups.forEach(group -> group.clockSkewMs = 0);
+    advanceTime(0);
+    decision.setIsCompensation(true);
+    Attempt cancelled =
+        cluster.createAttempt(decision.build(), List.of(List.of(postLine(ACCOUNT, -1))));
+
+    assertThat(cluster.resolveAttempt(Principal.ofCoordinator(0), cancelled).getReleaseReason())
+        .isEqualTo(ReleaseReason.CANCELLED);
+    assertThat(commitLine(decision.build(), -1).getOutcome().hasBranch()).isTrue();
+    assertThat(participant.readResource(ACCOUNT).getBalance()).isZero();
+    assertThat(cluster.abortDecision(decision.setName("other").build()).getErrorCode())
+        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+  }
+
+  @Test
+  void refusesACommitThatWasPrunedWhileItWasQueuedInItsHome() {
+    Attempt inDoubt =
+        cluster.createAttempt(
+            cluster.createDecision().toBuilder().setHome("T01/z1").build(),
+            List.of(List.of(postLine(HOME_ACCOUNT, 1))));
+    cluster.reserveAttempt(0, inDoubt);
+    Attempt queued = cluster.createAttempt(postLine(HOME_ACCOUNT, 5));
+    assertThat(cluster.commitAttempt(queued).getOutcome().hasBranch()).isTrue();
+    advanceTime(100_000);
+    home.acknowledgeBlocks(0);
+    cluster.finalizeVerdict(0, cluster.resolveAttempt(Principal.ofReplica(0, 0), inDoubt));
+    advanceTime(0);
+    assertThat(home.readResource(HOME_ACCOUNT).getBalance()).isEqualTo(5);
+
+    DecisionKey compensation = queued.getDecision().toBuilder().setIsCompensation(true).build();
+    for (DecisionKey decision : List.of(queued.getDecision(), compensation)) {
+      assertThat(home.readAnswer(Query.newBuilder().setOutcome(decision)).getRefusal().getCode())
+          .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+      assertThat(cluster.abortDecision(decision).getErrorCode())
+          .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+    }
+  }
+
+  /** Commits a line on the participant's account, and returns the verdict. */
+  private Reply commitLine(DecisionKey decision, long amount) {
+    Attempt attempt = cluster.createAttempt(decision, List.of(List.of(postLine(ACCOUNT, amount))));
+    Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+    cluster.finalizeVerdict(1, verdict);
+    return verdict;
+  }
+
   private void advanceTime(long durationMs) {
     cluster.timeMs += durationMs;
     cluster.groups.forEach(group -> group.executeBlock(List.of()));

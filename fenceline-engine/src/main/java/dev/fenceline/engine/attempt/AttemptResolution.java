@@ -136,7 +136,9 @@ public final class AttemptResolution {
     Release release = findPrematureRelease();
     return switch (sender.role()) {
       case COORDINATOR -> {
-        state.retention.checkReleaseDate(decision.getDate());
+        if (!state.decisions.acceptsDate(decisionId, attempt.getRetentionDate())) {
+          state.retention.checkReleaseDate(decision.getDate());
+        }
         yield release == null ? Results.createRelease(ReleaseReason.CANCELLED) : release;
       }
       case REPLICA -> release != null && addReport() >= Quorums.WEAK_QUORUM ? release : null;
@@ -146,7 +148,7 @@ public final class AttemptResolution {
 
   /** Returns a release if the attempt's date or expiry is not accepted yet. */
   private @Nullable Release findPrematureRelease() {
-    if (!state.retention.acceptsDate(decision.getDate(), attempt.getRetentionDate())) {
+    if (!state.decisions.acceptsDate(decisionId, attempt.getRetentionDate())) {
       return OUT_OF_RETENTION;
     }
     try {

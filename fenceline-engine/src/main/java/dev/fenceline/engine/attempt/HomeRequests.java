@@ -66,7 +66,7 @@ public final class HomeRequests {
     if (bound != null && bound.attempt().id().equals(attempt.id())) {
       return bound.vote();
     }
-    state.retention.checkDate(attempt.getDate(), attempt.getRetentionDate());
+    state.decisions.checkDate(decisionId, attempt.getRetentionDate());
     if (state.ownership.hasMoves()) {
       state.ownership.checkDate(attempt.attempt().getDecision(), attempt.getRetentionDate());
     }
@@ -154,9 +154,9 @@ public final class HomeRequests {
               ? findImplicitDateRelease(decision, decisionId, request.getIsClockChecked())
               : null;
       if (redirection == null || !state.rules.retainsCommitsByLeaseEnd()) {
-        state.retention.checkDate(
-            decision.getDate(), state.decisions.findRetentionDate(decisionId));
-        state.ownership.checkDate(decision, state.decisions.findRetentionDate(decisionId));
+        long retentionDate = state.decisions.findOutcomeRetentionDate(decisionId);
+        state.decisions.checkDate(decisionId, retentionDate);
+        state.ownership.checkDate(decision, retentionDate);
       }
       if (redirection != null) {
         return Results.encodeVerdict(verdict.setRelease(redirection));

@@ -15,6 +15,7 @@ import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.RetentionPolicy;
@@ -170,6 +171,36 @@ public final class DecisionIndex {
   public long findRetentionDate(RowKey decisionId) {
     return retention.policy.computeRetentionDate(
         DecisionIds.getDate(decisionId), findLastLeaseEnd(decisionId).orElse(0));
+  }
+
+  /**
+   * Returns a date such that the decision has never had an outcome, if it has none and that date is
+   * not pruned. A row with only an applied part can be younger than the pruning of its outcome.
+   */
+  public long findOutcomeRetentionDate(RowKey decisionId) {
+    long date = DecisionIds.getDate(decisionId);
+    long retentionDate = findRetentionDate(decisionId);
+    return retentionDate > date
+            && rules.extendsDatesOnlyByOutcomes()
+            && !isDecided(readOriginalRow(decisionId))
+        ? date
+        : retentionDate;
+  }
+
+  /** Returns whether the group accepts a request that names these dates of a decision. */
+  public boolean acceptsDate(RowKey decisionId, long retentionDate) {
+    return retention.acceptsDate(DecisionIds.getDate(decisionId), retentionDate)
+        // The ceiling falls if the clocks were ahead at the original's commit.
+        || (retentionDate >= retention.getDateFloor()
+            && rules.acceptsCompensationsAboveDateCeiling()
+            && DecisionIds.isCompensation(decisionId)
+            && isCommitted(readOriginalRow(decisionId)));
+  }
+
+  public void checkDate(RowKey decisionId, long retentionDate) throws RefusalException {
+    if (!acceptsDate(decisionId, retentionDate)) {
+      throw retention.createDateRefusal(DecisionIds.getDate(decisionId));
+    }
   }
 
   /**
@@ -418,6 +449,11 @@ public final class DecisionIndex {
   NamedDecisionRow readNamedRow(RowKey decisionId) {
     NamedDecisionRow row = namedRows.findRow(decisionId);
     return row == null ? migration.convertRows(decisionId) : row;
+  }
+
+  /** Returns the row of a decision, or of the original if it is a compensation. */
+  private DecisionRow readOriginalRow(RowKey decisionId) {
+    return parseRow(readNamedRow(decisionId).getDecision());
   }
 
   private ByteString getSerializedRow(RowKey decisionId) {

@@ -90,7 +90,12 @@ final class DecisionQueries {
                     .orElse(0)));
       }
     } else {
-      state.ownership.checkDate(decision, findRetentionDate(decision));
+      long retentionDate =
+          state.decisions.findOutcomeRetentionDate(DecisionIds.createDecisionId(decision));
+      if (state.retention.isPruned(retentionDate)) {
+        throw createPrunedRefusal(decision);
+      }
+      state.ownership.checkDate(decision, retentionDate);
       if (isDateImplicit && rules.retainsCommitsByLeaseEnd()) {
         long dateFloor =
             Math.max(

@@ -211,8 +211,12 @@ public final class Retention {
     return unconfirmedStartMs - newBlockTimeMs > forwardJumpMs;
   }
 
-  public void resumePruning(long expectedPausedAtSequence) {
+  public void resumePruning(long expectedPausedAtSequence, ExecutionRules rules) {
     if (pausedAtSequence != 0 && pausedAtSequence == expectedPausedAtSequence) {
+      if (contradictedTimeMs != 0 && rules.discardsContradictedMarks()) {
+        // These marks also cover the blocks before the backward jump, whose time was higher.
+        marks.clear();
+      }
       acceptBlockTime();
       confirmTime(blockTimeMs);
     }
@@ -238,15 +242,13 @@ public final class Retention {
     return retentionDate >= getDateFloor() && date <= getDateCeiling();
   }
 
-  public void checkDate(long date, long retentionDate) throws RefusalException {
-    if (!acceptsDate(date, retentionDate)) {
-      throw new RefusalException(
-          ErrorCode.DATE_OUT_OF_RETENTION,
-          ReasonCode.DATE_NOT_ACCEPTED,
-          date,
-          getDateFloor(),
-          getDateCeiling());
-    }
+  public RefusalException createDateRefusal(long date) {
+    return new RefusalException(
+        ErrorCode.DATE_OUT_OF_RETENTION,
+        ReasonCode.DATE_NOT_ACCEPTED,
+        date,
+        getDateFloor(),
+        getDateCeiling());
   }
 
   /**
@@ -255,7 +257,7 @@ public final class Retention {
    */
   public void checkReleaseDate(long date) throws RefusalException {
     if (date > getDateCeiling() + MIN_FUTURE_SECONDS) {
-      checkDate(date, date);
+      throw createDateRefusal(date);
     }
   }
 

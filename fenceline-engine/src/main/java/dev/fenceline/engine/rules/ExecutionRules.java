@@ -253,6 +253,21 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
+  /** Only a row with an outcome lets an abort or a lookup name a date that is past retention. */
+  public boolean extendsDatesOnlyByOutcomes() {
+    return version.isAtLeast(V5);
+  }
+
+  /** The date ceiling does not apply to the compensation of a commit that the group has. */
+  public boolean acceptsCompensationsAboveDateCeiling() {
+    return version.isAtLeast(V5);
+  }
+
+  /** A resumption of pruning discards the marks that a contradicted clock has stamped. */
+  public boolean discardsContradictedMarks() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean releasesStaleImplicitDates() {
     return version.isAtLeast(V4);
   }

@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.Engine;
+import dev.fenceline.engine.HistoryReads;
 import dev.fenceline.engine.StateMachine;
 import dev.fenceline.engine.block.BlockInput;
 import dev.fenceline.engine.block.BlockOutput;
@@ -21,10 +22,7 @@ import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.GroupConfig;
-import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Request;
-import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.server.storage.StateStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -187,35 +185,7 @@ final class ExecutionChain {
 
   /** Returns false if {@code batch} may read results below a replica's backfill boundary. */
   boolean canExecute(ParsedBatch batch, LongSupplier boundarySource) {
-    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
-      if (parsed.getKind() == Request.KindCase.MIGRATE_DECISIONS
-          && boundarySource.getAsLong() != StoredHistory.COMPLETE
-          && !getEngine().isDecisionMigrationStored()) {
-        return false;
-      }
-      Query query = findQuery(parsed);
-      long boundary = query == null ? StoredHistory.COMPLETE : boundarySource.getAsLong();
-      if (query != null
-          && boundary != StoredHistory.COMPLETE
-          && getEngine().lacksResults(query, boundary)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Returns the query that the execution of a request answers, if there is one. */
-  private static @Nullable Query findQuery(ParsedBatch.ParsedRequest parsed) {
-    return switch (parsed.getKind()) {
-      case READ -> parsed.request().getRead().getQuery();
-      case RESTORE -> {
-        RestoreRequest step = parsed.request().getRestore();
-        yield step.hasCompleteCommit()
-            ? Query.newBuilder().setAppliedEffects(step.getCompleteCommit().getDecision()).build()
-            : null;
-      }
-      default -> null;
-    };
+    return HistoryReads.canExecute(batch, boundarySource, this::getEngine);
   }
 
   /** Only a snapshot makes a complete history incomplete, so the store is rarely read. */
