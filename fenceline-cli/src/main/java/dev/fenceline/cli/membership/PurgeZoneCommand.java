@@ -1,5 +1,6 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.server.storage.backup.Backups;
 import dev.fenceline.admin.zone.NetworkZoneMoveAccess;
 import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -30,7 +31,7 @@ final class PurgeZoneCommand extends ZoneTransferCommand {
     ZoneMover mover = createMover(access, ZoneMover.Options.DEFAULT_FREEZE_TIMEOUT_MS);
     List<BackupManifest> manifests = new ArrayList<>();
     for (Path backup : backups) {
-      manifests.add(BackupManifest.readManifest(backup, config.clusterId()));
+      manifests.add(Backups.verifyBackup(backup, config.clusterId()));
     }
     List<ZoneMove> ended =
         config.log().listZoneMoves().stream()

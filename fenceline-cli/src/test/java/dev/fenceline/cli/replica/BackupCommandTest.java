@@ -1,5 +1,6 @@
 package dev.fenceline.cli.replica;
 
+import dev.fenceline.protocol.file.DurableFiles;
 import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -95,6 +96,18 @@ class BackupCommandTest {
             "--accept-loss-after=0");
 
     assertThat(result.errors()).contains("of the group's last key replacement");
+  }
+
+  @Test
+  void purgesNothingAgainstAnIncompleteBackup() throws IOException {
+    writeState(0, StoredHistory.COMPLETE);
+    runBackup().getOutput();
+    DurableFiles.deleteRecursively(root.resolve("backup/state"));
+
+    CommandResult result =
+        runCommand("zone", "purge", "T01/quay", "--directory", root.resolve("cluster"), "--backup", root.resolve("backup"));
+
+    assertThat(result.errors()).contains("is damaged");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.fenceline.server.storage.backup;
 
+import java.util.List;
+import java.util.stream.Stream;
+import java.nio.file.FileVisitOption;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.DataDirectory;
@@ -45,6 +48,21 @@ public final class BackupFiles {
     copy.copyTree(DataDirectory.LOG_DIRECTORY);
     copy.copyTree(DataDirectory.STATE_DIRECTORY);
     return copy.digests;
+  }
+
+  /** Returns what {@link #copyData} would, and copies nothing. */
+  static Map<String, String> computeDigests(Path source) throws IOException {
+    Map<String, String> digests = new TreeMap<>();
+    for (String name : List.of(DataDirectory.LOG_DIRECTORY, DataDirectory.STATE_DIRECTORY)) {
+      if (DurableFiles.isPresent(source.resolve(name))) {
+        try (Stream<Path> files = Files.walk(source.resolve(name), FileVisitOption.FOLLOW_LINKS)) {
+          for (Path file : files.filter(Files::isRegularFile).toList()) {
+            digests.put(source.relativize(file).toString(), transferFile(file, OutputStream.nullOutputStream()));
+          }
+        }
+      }
+    }
+    return digests;
   }
 
   private void copyTree(String name) throws IOException {

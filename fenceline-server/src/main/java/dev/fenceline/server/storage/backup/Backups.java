@@ -206,6 +206,19 @@ public final class Backups {
     }
   }
 
+  /** Reads the whole backup in {@code input}, and throws if a restore would refuse it. */
+  public static BackupManifest verifyBackup(Path input, ByteString clusterId) throws IOException {
+    BackupManifest manifest = BackupManifest.readManifest(input, clusterId);
+    checkDigests(input, manifest.files(), BackupFiles.computeDigests(input));
+    Path libraryDirectory = Files.createTempDirectory("fenceline-backup");
+    try {
+      checkSummary(input, manifest, BackupVerifier.verifyCopy(input, "backup " + input, libraryDirectory));
+    } finally {
+      DurableFiles.deleteRecursively(libraryDirectory);
+    }
+    return manifest;
+  }
+
   /** Returns the summary of a backup's log, which must agree with {@code manifest}. */
   public static LogSummary readLogSummary(Path input, BackupManifest manifest) throws IOException {
     LogSummary summary = LogSummary.readSummary(input.resolve(DataDirectory.LOG_DIRECTORY));

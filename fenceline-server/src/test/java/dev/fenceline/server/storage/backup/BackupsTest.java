@@ -99,6 +99,15 @@ class BackupsTest {
   }
 
   @Test
+  void verifiesABackupInPlaceWithoutChangingIt() throws IOException {
+    assertThat(Backups.verifyBackup(backup, CLUSTER_ID)).isEqualTo(manifest);
+    assertThat(Backups.verifyBackup(backup, CLUSTER_ID)).isEqualTo(manifest);
+
+    DurableFiles.deleteRecursively(backup.resolve(DataDirectory.STATE_DIRECTORY));
+    assertThatThrownBy(() -> Backups.verifyBackup(backup, CLUSTER_ID)).hasMessageContaining("is missing");
+  }
+
+  @Test
   void refusesALoggedBlockWithTheDigestOfAnother() throws Exception {
     LogRecord forged =
         StorageFixture.createBlockRecord(9).toBuilder()
