@@ -84,6 +84,10 @@ final class CertifiedChain {
   /** The record has the lost blocks through the membership change with this generation. */
   private int recordedGeneration;
 
+  /** The last block of the record that supplies effects, or 0. */
+  private long contiguousSequence;
+
+  private @Nullable SavedRecord saved;
   private long resumedRestartEpoch;
   private long resultCount;
   private boolean hasDroppedBlock;
@@ -111,7 +115,11 @@ final class CertifiedChain {
    * throws, the blocks so far still count.
    */
   void indexRecord(EarlierRecoveries earlier, LedgerHistory.Visitor visitor) throws IOException {
-    LedgerHistory history = new LedgerHistory(session.access, records);
+    saved =
+        session.access.listBackups(head.getGroup()).isEmpty() || records.hasWholeHistory()
+            ? null
+            : SavedRecord.findRecord(session.access, head.receipt(), earlier).orElse(null);
+    LedgerHistory history = new LedgerHistory(session.access, records, saved);
     history.visitBlocks(
         head.receipt(),
         block -> {
@@ -122,9 +130,14 @@ final class CertifiedChain {
             block.results().forEach(this::indexResult);
             block.results().forEach(this::indexGeneration);
             recordedSequence = block.origin().getSequence();
+            contiguousSequence = block.isContiguous() ? recordedSequence : contiguousSequence;
             visitor.visitBlock(block);
           }
         });
+  }
+
+  long getContiguousSequence() {
+    return contiguousSequence;
   }
 
   /** Lists the removed shards whose removal the record does not reach. */
@@ -268,7 +281,7 @@ final class CertifiedChain {
     }
     long[] visitedSequence = {0};
     try {
-      new LedgerHistory(session.access, records)
+      new LedgerHistory(session.access, records, saved)
           .visitBlocks(
               head.receipt(),
               block -> {

@@ -22,7 +22,10 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and verifies the blocks after a restore's cut that the external service has recorded. */
+/**
+ * Reads and verifies the blocks after a restore's cut that the external service has recorded. A
+ * {@link SavedRecord} supplies the first ones.
+ */
 final class LedgerHistory {
   /**
    * The results of one block, or the applied effects of one entry that release 0.1.0 recorded.
@@ -57,10 +60,12 @@ final class LedgerHistory {
 
   private final RecoveryAccess access;
   private final ShardRecords records;
+  private final @Nullable SavedRecord saved;
   private CertificateVerifier verifier;
   private long restartEpoch;
 
-  LedgerHistory(RecoveryAccess access, ShardRecords records) {
+  LedgerHistory(RecoveryAccess access, ShardRecords records, @Nullable SavedRecord saved) {
+    this.saved = saved;
     this.records = records;
     this.access = access;
     this.verifier = access.getVerifier();
@@ -73,6 +78,16 @@ final class LedgerHistory {
    */
   void visitBlocks(Receipt head, Visitor visitor) throws IOException {
     int group = head.getGroup();
+    Restore restore = Restores.getLastRestore(head);
+    if (saved != null) {
+      restartEpoch = saved.end().getRestartEpoch();
+      saved.visitBlocks(visitor);
+      restore =
+          restore.toBuilder()
+              .setKeptSequence(saved.end().getKeptSequence())
+              .setKeptReceiptHash(saved.end().getKeptReceiptHash())
+              .build();
+    }
     ShardRecords.ShardState longest = records.readLongestShard().orElse(null);
     if (longest == null) {
       return;
@@ -86,7 +101,6 @@ final class LedgerHistory {
       return;
     }
     verifier = access.getRecordVerifier(head);
-    Restore restore = Restores.getLastRestore(head);
     LinkedReceipts linked = collectLinkedReceipts(group, restore);
     ReceiptVisitor checkLink =
         (receipt, hash, isExpired) -> {

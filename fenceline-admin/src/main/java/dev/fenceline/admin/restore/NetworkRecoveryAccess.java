@@ -33,10 +33,17 @@ import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.server.storage.backup.BackupManifest;
+import dev.fenceline.server.storage.backup.Backups;
+import dev.fenceline.server.storage.rocks.ReadOnlyState;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -59,6 +66,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   private final NettyNode clientNode;
   private final NettyNode node;
   private final StreamConsumer consumer;
+  private final Map<Integer, List<ReadOnlyState>> backupStatesByGroup = new HashMap<>();
 
   /**
    * {@code restoredGroup} exchanges the membership changes. {@code timeout} applies to each
@@ -77,6 +85,19 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
     ledger = new LedgerClient(directory, Principal.OPERATOR, timeout);
     node = new NettyNode(directory, Principal.OPERATOR);
     consumer = node.start(environment -> new StreamConsumer(environment, _ -> {}));
+  }
+
+  /** Opens the backup in {@code path} until {@link #close}. */
+  public void addBackup(Path path) throws IOException {
+    int group = BackupManifest.readManifest(path, directory.getConfig().clusterId()).group();
+    backupStatesByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(Backups.openState(path));
+  }
+
+  @Override
+  public List<SavedResults> listBackups(int group) {
+    return backupStatesByGroup.getOrDefault(group, List.of()).stream()
+        .<SavedResults>map(state -> state::findResults)
+        .toList();
   }
 
   @Override
@@ -235,6 +256,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
 
   @Override
   public void close() {
+    backupStatesByGroup.values().forEach(states -> states.forEach(ReadOnlyState::close));
     node.close();
     ledger.close();
     client.close();

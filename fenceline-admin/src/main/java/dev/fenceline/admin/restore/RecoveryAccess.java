@@ -5,6 +5,7 @@ import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
@@ -18,11 +19,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's requests to the groups and to the external service. */
 public interface RecoveryAccess {
   /** Consecutive proven blocks through {@code lastSequence}; none if they are pruned. */
   record Page(List<StreamBlock> blocks, long lastSequence) {}
+
+  /** The unverified results in a backup. */
+  interface SavedResults {
+    @Nullable BlockResults findResults(long sequence) throws IOException;
+  }
 
   /** Returns a verifier with the operator's keyring. */
   CertificateVerifier getVerifier();
@@ -83,6 +90,11 @@ public interface RecoveryAccess {
 
   /** Lists the consumers with a signing key in the operator's directory, members or not. */
   List<Principal> listConsumersWithKeys() throws IOException;
+
+  /** Lists the backups of {@code group} that the operator has supplied. */
+  default List<SavedResults> listBackups(int group) {
+    return List.of();
+  }
 
   List<Principal> listShards(int group);
 

@@ -142,6 +142,26 @@ final class RecoverySources {
     UnreadConsumers.reportConsumers(session.access, chain, report);
     chain.isRecordComplete =
         chain.records.hasRecord() && report.listProblems().size() == problemCount;
+    checkEmptyRestart(chain);
+  }
+
+  /** A group that restarts empty may do so from a backup whose results still have its commits. */
+  private void checkEmptyRestart(CertifiedChain chain) {
+    int group = chain.head.getGroup();
+    long keptSequence =
+        session.getLog().listRestores(group).stream()
+            .mapToLong(Restore::getKeptSequence)
+            .max()
+            .orElse(0);
+    if (chain.head.getRestore().getKeptSequence() == 0
+        && !chain.isRecordComplete
+        && chain.getContiguousSequence() < keptSequence) {
+      report.addIncomplete(
+          new RecoverySource("a backup of group=" + group),
+          "the group has restarted empty, and no source has the blocks through sequence=%d, which an earlier restore has kept. Pass a backup that has not pruned them with --backup, or restore from one that is not cut back"
+              .formatted(keptSequence),
+          Waiver.ofBackup(group));
+    }
   }
 
   /**

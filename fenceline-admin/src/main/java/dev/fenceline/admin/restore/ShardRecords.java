@@ -11,6 +11,7 @@ import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -131,6 +132,24 @@ final class ShardRecords {
               "its record was not read: %s. Start %s. If its data is lost for good, replace it as in docs/external-service.md, or remove it with `fenceline member revoke %2$s`"
                   .formatted(failure.getMessage(), shard));
     }
+  }
+
+  /** Returns whether the record follows the last earlier restore, and starts at the cut. */
+  boolean hasWholeHistory() throws IOException {
+    Restore restore = Restores.getLastRestore(head);
+    return hasRecord()
+        && access.getVerifier().getConfig().log().listRestores(head.getGroup()).stream()
+            .map(Restore::getRestartEpoch)
+            .allMatch(
+                epoch ->
+                    epoch >= restore.getRestartEpoch()
+                        || epoch <= states.getFirst().getRestartEpoch())
+        && readPage(
+                    LedgerRecordQuery.newBuilder()
+                        .setFromSequence(restore.getKeptSequence() + 1)
+                        .build())
+                .getFirstRetainedSequence()
+            <= restore.getKeptSequence() + 1;
   }
 
   boolean hasRecord() {

@@ -25,6 +25,11 @@ public record Waiver(String id, String consequence) {
     return ofRecord(group, "external-service");
   }
 
+  static Waiver ofBackup(int group) {
+    return new Waiver(
+        group + ":backup", "the leases, balances and outcomes of those blocks are lost");
+  }
+
   static Waiver ofPrunedBlocks(int restoredGroup, int prunedGroup) {
     return new Waiver(
         restoredGroup + ":group-" + prunedGroup,

@@ -1,12 +1,13 @@
 package dev.fenceline.cli.membership;
 
-import dev.fenceline.server.storage.backup.Backups;
 import dev.fenceline.admin.zone.NetworkZoneMoveAccess;
 import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.server.storage.backup.BackupManifest;
+import dev.fenceline.server.storage.backup.Backups;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,14 +26,19 @@ final class PurgeZoneCommand extends ZoneTransferCommand {
       description = "A backup of a move's target from after that move. Repeat it for each target.")
   List<Path> backups = new ArrayList<>();
 
+  private final List<BackupManifest> manifests = new ArrayList<>();
+
+  @Override
+  void readFiles(ClusterDirectory directory) throws IOException {
+    for (Path backup : backups) {
+      manifests.add(Backups.verifyBackup(backup, directory.getConfig().clusterId()));
+    }
+  }
+
   @Override
   void runCommand(NetworkZoneMoveAccess access) throws IOException {
     ClusterConfig config = access.getConfig();
     ZoneMover mover = createMover(access, ZoneMover.Options.DEFAULT_FREEZE_TIMEOUT_MS);
-    List<BackupManifest> manifests = new ArrayList<>();
-    for (Path backup : backups) {
-      manifests.add(Backups.verifyBackup(backup, config.clusterId()));
-    }
     List<ZoneMove> ended =
         config.log().listZoneMoves().stream()
             .filter(move -> move.selector().equals(selector) && move.state() != ZoneMove.State.OPEN)

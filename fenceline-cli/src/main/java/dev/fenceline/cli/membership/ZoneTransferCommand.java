@@ -46,6 +46,9 @@ abstract class ZoneTransferCommand implements Callable<Integer> {
 
   abstract void runCommand(NetworkZoneMoveAccess access) throws IOException;
 
+  /** Runs before the command connects to the cluster. */
+  void readFiles(ClusterDirectory directory) throws IOException {}
+
   void checkOptions() {
     checkUsage(bytesPerSecond > 0, "--bytes-per-second must be positive");
     checkUsage(timeoutMs > 0, "--timeout-ms must be positive");
@@ -59,6 +62,7 @@ abstract class ZoneTransferCommand implements Callable<Integer> {
   public final Integer call() throws IOException {
     checkOptions();
     ClusterDirectory directory = directoryOption.open();
+    readFiles(directory);
     try (var access = new NetworkZoneMoveAccess(directory, getTimeout())) {
       runCommand(access);
     }

@@ -22,7 +22,6 @@ import dev.fenceline.server.storage.backup.RowComparator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -92,31 +91,16 @@ final class GroupRestart {
       List<Principal> replicas,
       PrintWriter output)
       throws IOException {
-    Selection selection;
-    Path libraryDirectory = Files.createTempDirectory("fenceline-restore");
-    try {
-      selection =
-          tokenText == null
-              ? chooseBackup(
-                  backups,
-                  directory.getConfig(),
-                  replicas.getFirst().group(),
-                  libraryDirectory,
-                  output)
-              : findBackup(backups, tokenText);
-    } finally {
-      DurableFiles.deleteRecursively(libraryDirectory);
-    }
+    Selection selection =
+        tokenText == null
+            ? chooseBackup(backups, directory.getConfig(), replicas.getFirst().group(), output)
+            : findBackup(backups, tokenText);
     checkEpoch(directory, selection.backup(), replicas, selection.token().restartEpoch());
     return selection;
   }
 
   private Selection chooseBackup(
-      Map<Path, BackupManifest> backups,
-      ClusterConfig config,
-      int group,
-      Path libraryDirectory,
-      PrintWriter output)
+      Map<Path, BackupManifest> backups, ClusterConfig config, int group, PrintWriter output)
       throws IOException {
     if (trustedBackup != null && !backups.containsKey(trustedBackup)) {
       throw new IOException(
@@ -136,7 +120,7 @@ final class GroupRestart {
       restorePoint.ifPresent(sequence -> restorePoints.put(entry.getKey(), sequence));
       inputs.add(
           restorePoint.isPresent()
-              ? Backups.readCutInput(entry.getKey(), restorePoint.getAsLong(), libraryDirectory)
+              ? Backups.readCutInput(entry.getKey(), restorePoint.getAsLong())
               : new RestartChoice.Input<>(
                   entry.getKey(), summary, entry.getValue().finalIndexes()));
     }
@@ -146,7 +130,7 @@ final class GroupRestart {
                 inputs,
                 path -> Objects.requireNonNull(backups.get(path)).sourceIndex(),
                 trustedBackup),
-            new RowComparator(verifier, group, libraryDirectory),
+            new RowComparator(verifier, group),
             config.log(),
             group);
     for (Path faulty : confirmed.faultyBackups()) {
@@ -185,11 +169,11 @@ final class GroupRestart {
     return choice.getKeptSequence() > 0 || restorePoint == 0
         ? cause
         : cause
-            + ". Its state cannot be rewound, so the group restarts empty, and only the external"
-            + " service's record, other groups and your files can rebuild it. If that record is"
-            + " pruned or absent, the acceptance needs --accept-loss, and the other leases,"
-            + " balances and outcomes are lost. Prefer a backup from after that restore, or one"
-            + " with a checkpoint at or below that sequence";
+            + ". Its state cannot be rewound, so the group restarts empty. The acceptance rebuilds it"
+            + " from the external service's record, and from this backup's results if you pass it to"
+            + " `accept-restore --backup`. If both are pruned, leases, balances and outcomes are"
+            + " lost. Prefer a backup from after that restore, or one with a checkpoint at or below"
+            + " that sequence";
   }
 
   private Selection findBackup(Map<Path, BackupManifest> backups, String text) throws IOException {

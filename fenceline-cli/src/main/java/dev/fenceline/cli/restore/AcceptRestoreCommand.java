@@ -1,8 +1,8 @@
 package dev.fenceline.cli.restore;
 
 import dev.fenceline.admin.restore.LostCertificates;
+import dev.fenceline.admin.restore.NetworkRecoveryAccess;
 import dev.fenceline.admin.restore.PartStatus;
-import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.admin.restore.RecoveryReport;
 import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -10,6 +10,8 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,8 +40,18 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
           "Give up a group whose fork the directory's evidence proves. No group accepts its certificates again.")
   Set<Integer> excludedGroups = new TreeSet<>();
 
+  @Option(
+      names = "--backup",
+      paramLabel = "PATH",
+      description =
+          "A backup that `restore` has cut back. Its results supply the blocks that an earlier restore has kept.")
+  List<Path> backups = new ArrayList<>();
+
   @Override
-  void runCommand(ClusterDirectory directory, RecoveryAccess access) throws IOException {
+  void runCommand(ClusterDirectory directory, NetworkRecoveryAccess access) throws IOException {
+    for (Path backup : backups) {
+      access.addBackup(backup);
+    }
     var acceptance = new RestoreAcceptance(access, directory.getRoot(), files);
     if (excludedGroups.contains(group)
         || access.getVerifier().getConfig().log().isExcluded(group)) {

@@ -1,7 +1,6 @@
 package dev.fenceline.cli.restore;
 
 import dev.fenceline.admin.restore.NetworkRecoveryAccess;
-import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.verify.CertificateFiles;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -32,7 +31,8 @@ abstract class RecoveryCommand implements Callable<Integer> {
       description = "For each request. Default: ${DEFAULT-VALUE}.")
   long timeoutMs = 20_000;
 
-  abstract void runCommand(ClusterDirectory directory, RecoveryAccess access) throws IOException;
+  abstract void runCommand(ClusterDirectory directory, NetworkRecoveryAccess access)
+      throws IOException;
 
   @Override
   public final Integer call() throws IOException {

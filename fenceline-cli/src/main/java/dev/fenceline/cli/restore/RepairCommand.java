@@ -1,8 +1,8 @@
 package dev.fenceline.cli.restore;
 
 import dev.fenceline.admin.restore.LateRepairs;
+import dev.fenceline.admin.restore.NetworkRecoveryAccess;
 import dev.fenceline.admin.restore.PartStatus;
-import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.admin.restore.RestoreAcceptance;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.restore.Restores;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Command;
 public final class RepairCommand extends RecoveryCommand {
 
   @Override
-  void runCommand(ClusterDirectory directory, RecoveryAccess access) throws IOException {
+  void runCommand(ClusterDirectory directory, NetworkRecoveryAccess access) throws IOException {
     PrintWriter output = spec.commandLine().getOut();
     if (new RestoreAcceptance(access, directory.getRoot(), files)
         .readHead(group)

@@ -104,6 +104,9 @@ class EngineCluster implements RecoveryAccess {
   /** Whether the operator repeats a refused command with each waiver that it has printed. */
   boolean acceptsLosses;
 
+  /** The groups whose blocks the operator supplies as backups. */
+  final List<EngineGroup> backups = new ArrayList<>();
+
   Set<Integer> forkedGroups = Set.of();
   Set<Integer> excludedGroups = Set.of();
 
@@ -365,6 +368,14 @@ class EngineCluster implements RecoveryAccess {
   @Override
   public List<Principal> listConsumersWithKeys() {
     return consumersWithKeys;
+  }
+
+  @Override
+  public List<SavedResults> listBackups(int group) {
+    return backups.stream()
+        .filter(backup -> backup.group == group)
+        .<SavedResults>map(backup -> backup::findResults)
+        .toList();
   }
 
   @Override

@@ -76,6 +76,10 @@ final class EngineGroup {
     return restored;
   }
 
+  BlockResults findResults(long sequence) {
+    return sequence > blocks.size() ? null : blocks.get((int) sequence - 1);
+  }
+
   boolean isSuspended() {
     return engine.getLastReceipt().getIsSuspended();
   }

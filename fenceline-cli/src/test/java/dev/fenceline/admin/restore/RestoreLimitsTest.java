@@ -59,20 +59,54 @@ class RestoreLimitsTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A state cannot be rewound, and the acceptance reads no backup",
-      withExceptions = AssertionError.class)
   void keepsAnUnrecordedCommitOfABackupWithADroppedCheckpoint() throws IOException {
-    planner.commitEffects(0, false, Planner.createLine(0));
+    Planner.Run kept = planner.commitEffects(0, false, Planner.createLine(0));
+    Planner.Run dropped = planner.commitEffects(0, false, Planner.createLine(0));
+    EngineGroup original = cluster.groups.get(0);
+    cluster.restoreGroup(original, 1);
+    resumeGroups(List.of());
+    cluster.backups.add(original);
+
+    // The second time, the latest restore has kept no block, and only its plan has them.
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      cluster.restoreGroup(original, 0);
+      resumeGroups(List.of());
+
+      assertKeepsWinner(kept);
+      assertThat(readOutcome(dropped)).isEqualTo(DecisionOutcome.getDefaultInstance());
+      assertThat(readBalance(0)).isOne();
+    }
+  }
+
+  @Test
+  void asksForTheBackupIfTheRecordIsIncomplete() throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.get(0);
     cluster.restoreGroup(original, 1);
     resumeGroups(List.of());
+    cluster.isLedgerRemoved = true;
+    cluster.restoreGroup(original, 0);
+
+    assertRefused(List.of(), "0:backup");
+    cluster.backups.add(original);
+    assertThat(cluster.acceptRestores(directory, List.of()).summary()).doesNotContain("0:backup");
+  }
+
+  @Test
+  void takesNoBlockOfABackupThatMissesTheSignedRestorePoint() throws IOException {
+    EngineGroup rival = cluster.groups.get(0).createCopy(0);
+    planner.commitEffects(0, false, Planner.createLine(0));
+    planner.commitEffects(0, false, Planner.createLine(0));
+    EngineGroup original = cluster.groups.set(0, rival);
+    planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.restoreGroup(original, 1);
+    resumeGroups(List.of());
+    cluster.backups.add(rival);
 
     restoreCutBackup(original, 2);
     resumeGroups(List.of());
 
-    assertThat(readBalance(0)).isOne();
+    assertThat(readBalance(0)).isZero();
   }
 
   private void restoreCutBackup(EngineGroup original, long checkpointSequence) {

@@ -1,6 +1,5 @@
 package dev.fenceline.cli.replica;
 
-import dev.fenceline.protocol.file.DurableFiles;
 import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.server.storage.DataDirectory;
@@ -105,7 +105,14 @@ class BackupCommandTest {
     DurableFiles.deleteRecursively(root.resolve("backup/state"));
 
     CommandResult result =
-        runCommand("zone", "purge", "T01/quay", "--directory", root.resolve("cluster"), "--backup", root.resolve("backup"));
+        runCommand(
+            "zone",
+            "purge",
+            "T01/quay",
+            "--directory",
+            root.resolve("cluster"),
+            "--backup",
+            root.resolve("backup"));
 
     assertThat(result.errors()).contains("is damaged");
   }

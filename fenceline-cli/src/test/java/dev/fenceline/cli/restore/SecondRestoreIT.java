@@ -75,7 +75,7 @@ class SecondRestoreIT {
               DurableFiles.deleteRecursively(late);
               createBackup("late");
               return !hasLaterCheckpoint
-                  || Backups.readCutInput(late, earlySequence, root).log().equals(LogSummary.EMPTY);
+                  || Backups.readCutInput(late, earlySequence).log().equals(LogSummary.EMPTY);
             });
     long restorePoint = restoreGroup(early, "may lack later commits");
     acceptRestore();

@@ -1,20 +1,20 @@
 package dev.fenceline.server.storage.backup;
 
-import java.util.List;
-import java.util.stream.Stream;
-import java.nio.file.FileVisitOption;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.DataDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +57,9 @@ public final class BackupFiles {
       if (DurableFiles.isPresent(source.resolve(name))) {
         try (Stream<Path> files = Files.walk(source.resolve(name), FileVisitOption.FOLLOW_LINKS)) {
           for (Path file : files.filter(Files::isRegularFile).toList()) {
-            digests.put(source.relativize(file).toString(), transferFile(file, OutputStream.nullOutputStream()));
+            digests.put(
+                source.relativize(file).toString(),
+                transferFile(file, OutputStream.nullOutputStream()));
           }
         }
       }

@@ -43,6 +43,10 @@ public final class Backups {
     void onCopyVerified() throws IOException;
   }
 
+  private interface LibraryUser<T> {
+    T useLibrary(Path libraryDirectory) throws IOException;
+  }
+
   private static final int MAX_CAPTURE_ATTEMPTS = 20;
 
   private Backups() {}
@@ -210,13 +214,28 @@ public final class Backups {
   public static BackupManifest verifyBackup(Path input, ByteString clusterId) throws IOException {
     BackupManifest manifest = BackupManifest.readManifest(input, clusterId);
     checkDigests(input, manifest.files(), BackupFiles.computeDigests(input));
+    checkSummary(
+        input,
+        manifest,
+        withLibraryDirectory(
+            library -> BackupVerifier.verifyCopy(input, "backup " + input, library)));
+    return manifest;
+  }
+
+  /** Opens the state of the backup in {@code input}. */
+  public static ReadOnlyState openState(Path input) throws IOException {
+    return withLibraryDirectory(
+        library -> new ReadOnlyState(input.resolve(DataDirectory.STATE_DIRECTORY), library));
+  }
+
+  /** A backup may be read-only, so RocksDB's native library is unpacked elsewhere. */
+  private static <T> T withLibraryDirectory(LibraryUser<T> user) throws IOException {
     Path libraryDirectory = Files.createTempDirectory("fenceline-backup");
     try {
-      checkSummary(input, manifest, BackupVerifier.verifyCopy(input, "backup " + input, libraryDirectory));
+      return user.useLibrary(libraryDirectory);
     } finally {
       DurableFiles.deleteRecursively(libraryDirectory);
     }
-    return manifest;
   }
 
   /** Returns the summary of a backup's log, which must agree with {@code manifest}. */
@@ -227,10 +246,9 @@ public final class Backups {
   }
 
   /** Returns what the backup in {@code input} keeps up to {@code restorePoint}. */
-  public static RestartChoice.Input<Path> readCutInput(
-      Path input, long restorePoint, Path libraryDirectory) throws IOException {
-    try (var state =
-        new ReadOnlyState(input.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory)) {
+  public static RestartChoice.Input<Path> readCutInput(Path input, long restorePoint)
+      throws IOException {
+    try (ReadOnlyState state = openState(input)) {
       return DroppedBlocks.createCutInput(
           input,
           LogSummary.readSummary(input.resolve(DataDirectory.LOG_DIRECTORY), restorePoint),

@@ -16,7 +16,6 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.server.replica.LoggedBlocks;
-import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.OverlayState;
 import dev.fenceline.server.storage.rocks.ReadOnlyState;
 import java.io.IOException;
@@ -36,20 +35,17 @@ public final class RowComparator implements ConfirmedChoice.RowCheck<Path> {
 
   private final CertificateVerifier verifier;
   private final int group;
-  private final Path libraryDirectory;
   private final Map<Version, ByteString> digestsByVersion = new HashMap<>();
 
-  /** RocksDB's native library may be unpacked in {@code libraryDirectory}. */
-  public RowComparator(CertificateVerifier verifier, int group, Path libraryDirectory) {
+  public RowComparator(CertificateVerifier verifier, int group) {
     this.verifier = verifier;
     this.group = group;
-    this.libraryDirectory = libraryDirectory;
   }
 
   @Override
   public boolean haveEqualRows(Path first, Path second) throws IOException {
-    try (ReadOnlyState firstState = openState(first);
-        ReadOnlyState secondState = openState(second)) {
+    try (ReadOnlyState firstState = Backups.openState(first);
+        ReadOnlyState secondState = Backups.openState(second)) {
       return readReceipt(firstState).getSequence() <= readReceipt(secondState).getSequence()
           ? compareRows(first, firstState, second, secondState)
           : compareRows(second, secondState, first, firstState);
@@ -152,10 +148,6 @@ public final class RowComparator implements ConfirmedChoice.RowCheck<Path> {
           visitor);
     }
     return ByteString.copyFrom(digest.digest());
-  }
-
-  private ReadOnlyState openState(Path backup) throws IOException {
-    return new ReadOnlyState(backup.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory);
   }
 
   private static Receipt readReceipt(StateReader state) {

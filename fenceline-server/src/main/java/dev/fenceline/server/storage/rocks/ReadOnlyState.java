@@ -1,6 +1,7 @@
 package dev.fenceline.server.storage.rocks;
 
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.server.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,6 +69,12 @@ public final class ReadOnlyState implements StateReader, AutoCloseable {
     } catch (RocksDBException exception) {
       throw createError(exception);
     }
+  }
+
+  /** Returns the results of the block with {@code sequence}, unless they are pruned. */
+  public @Nullable BlockResults findResults(long sequence) throws IOException {
+    byte[] row = get(StateReader.createSequenceKey(OUTBOX_SPACE, sequence));
+    return row == null ? null : BlockResults.parseFrom(row);
   }
 
   @Override

@@ -104,7 +104,8 @@ class BackupsTest {
     assertThat(Backups.verifyBackup(backup, CLUSTER_ID)).isEqualTo(manifest);
 
     DurableFiles.deleteRecursively(backup.resolve(DataDirectory.STATE_DIRECTORY));
-    assertThatThrownBy(() -> Backups.verifyBackup(backup, CLUSTER_ID)).hasMessageContaining("is missing");
+    assertThatThrownBy(() -> Backups.verifyBackup(backup, CLUSTER_ID))
+        .hasMessageContaining("is missing");
   }
 
   @Test
