@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -14,36 +15,55 @@ import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.SignedChange;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Group 1 loses a shard that has acknowledged nothing, while its other consumer is current. */
 class ShardHoldTest {
-  private final TestCluster cluster =
-      new TestCluster(
-          Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L, Setting.RETENTION_SECONDS, 60L), 1);
-  private final TestGroup group = cluster.getGroup(1);
-  private ClusterConfig config = cluster.config;
+  private TestCluster cluster;
+  private TestGroup group;
+  private ClusterConfig config;
+
+  @BeforeEach
+  void createCluster() {
+    createCluster(ProtocolVersion.LATEST);
+  }
 
   @Test
   void keepsTheUndeliveredBlocksUntilTheNextShardAcknowledgesThem() {
     removeShard(true);
     assertThat(readPrunedSequenceAfter(10)).isZero();
 
-    MembershipChange.Builder change = MembershipChange.newBuilder();
-    change
-        .getMemberBuilder()
-        .setPrincipal(Principal.ofConsumer(0).encode())
-        .getEntryBuilder()
-        .setPort(1)
-        .addGroups(1);
-    applyChange(change);
+    addShard(0);
     assertThat(readPrunedSequenceAfter(1)).isZero();
     group.acknowledgeBlocks(0);
     assertThat(readPrunedSequenceAfter(1)).isPositive();
   }
 
   @Test
-  void endsTheHoldAfterAnHourWithoutAShard() {
+  void keepsTheHoldWithoutATimeout() {
+    removeShard(true);
+    assertThat(readPrunedSequenceAfter(130)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsNothingWhileAStandbyRemains(boolean isRemovedBeforeSwitch) {
+    createCluster(isRemovedBeforeSwitch ? ProtocolVersion.V4 : ProtocolVersion.LATEST);
+    addShard(2);
+    removeShard(true);
+    if (isRemovedBeforeSwitch) {
+      applyChange(MembershipChanges.createVersionChange(ProtocolVersion.V5));
+    }
+
+    assertThat(group.engine.getHeldSequence()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void endsTheHoldAfterAnHourUnderVersion4() {
+    createCluster(ProtocolVersion.V4);
     removeShard(true);
     assertThat(readPrunedSequenceAfter(55)).isZero();
     assertThat(readPrunedSequenceAfter(10)).isPositive();
@@ -55,9 +75,30 @@ class ShardHoldTest {
     assertThat(readPrunedSequenceAfter(10)).isPositive();
   }
 
-  private void removeShard(boolean holdsBlocks) {
+  private void createCluster(ProtocolVersion version) {
+    cluster =
+        new TestCluster(
+            Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L, Setting.RETENTION_SECONDS, 60L),
+            1,
+            version);
+    config = cluster.config;
+    group = cluster.getGroup(1);
     group.hasConfig = true;
     group.executeBlock(List.of());
+  }
+
+  private void addShard(int index) {
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change
+        .getMemberBuilder()
+        .setPrincipal(Principal.ofConsumer(index).encode())
+        .getEntryBuilder()
+        .setPort(1)
+        .addGroups(1);
+    applyChange(change);
+  }
+
+  private void removeShard(boolean holdsBlocks) {
     MembershipChange.Builder change = MembershipChange.newBuilder();
     change
         .getMemberBuilder()

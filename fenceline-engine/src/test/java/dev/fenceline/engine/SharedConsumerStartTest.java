@@ -10,6 +10,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.FailoverAction;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.FailoverUpdate;
@@ -172,7 +173,7 @@ final class SharedConsumerStartTest {
   }
 
   private static FailoverState submitUpdate(TestGroup recipient, FailoverUpdate.Builder update) {
-    update.setSharedConsumer(APPLICATION.index());
+    update.setSharedConsumer(APPLICATION.index()).setScope(CommandScope.SCOPE_ALL);
     TestGroup.Reply reply =
         recipient.submitRequest(APPLICATION, Request.newBuilder().setFailover(update).build());
     assertThat(reply.result().hasFailover()).as("%s", reply.result()).isTrue();

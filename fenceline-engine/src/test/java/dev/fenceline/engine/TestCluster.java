@@ -3,6 +3,7 @@ package dev.fenceline.engine;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.TestGroup.Reply;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.crypto.Digests;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Three groups, and the steps of a coordinator. Zone {@code zN} of T01 and T02 is in group N, and
  * T03 is in group 0. Coordinators 0 and 1 may act on T01 and T02, coordinator 2 on T02 alone, and
- * coordinator 3 on T03 alone. Consumer 0 consumes groups 0 and 1, consumer 1 group 1, and group 2
- * has no consumer.
+ * coordinator 3 on T03 alone. Consumer 0 is the shard of groups 0 and 1, consumer 1 an application
+ * of group 1, and group 2 has no consumer.
  */
 final class TestCluster {
   static final long START_TIME_MS = 1_800_000_000_000L;
@@ -52,14 +53,18 @@ final class TestCluster {
   }
 
   TestCluster(Map<Setting, Long> overrides, long seed) {
+    this(overrides, seed, ProtocolVersion.LATEST);
+  }
+
+  TestCluster(Map<Setting, Long> overrides, long seed, ProtocolVersion version) {
     Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     settings.put(Setting.CHECKPOINT_INTERVAL_MS, 1L);
     settings.put(Setting.DATE_GRANULARITY_SECONDS, 1L);
     settings.put(Setting.RESOURCE_FLUSH_INTERVAL_MS, 3L);
     settings.putAll(overrides);
-    config = createConfig(settings);
+    config = createConfig(settings).withInitialProtocolVersion(version);
     settings.put(Setting.ENGINE_CACHE_BYTES, 0L);
-    uncachedConfig = createConfig(settings);
+    uncachedConfig = createConfig(settings).withInitialProtocolVersion(version);
     SplittableRandom random = new SplittableRandom(seed);
     for (int group = 0; group < config.groupCount(); group++) {
       groups.add(new TestGroup(this, group, random.split()));
@@ -254,7 +259,7 @@ final class TestCluster {
             Principal.ofCoordinator(3),
             createMember(Set.of("T03"), List.of()),
             Principal.ofConsumer(0),
-            createMember(Set.of(), List.of(0, 1)),
+            createMember(Set.of(), List.of(0, 1)).withAddress("localhost", 1, 0),
             Principal.ofConsumer(1),
             createMember(Set.of(), List.of(1))),
         Map.of(

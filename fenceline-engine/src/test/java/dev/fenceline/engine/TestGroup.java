@@ -131,6 +131,7 @@ final class TestGroup {
     this.reportsTime =
         cluster.config.getSetting(Setting.RETENTION_SECONDS)
             < Setting.RETENTION_SECONDS.getDefaultValue();
+    this.rules = cluster.config.getProtocolVersion().getRules();
     this.engine = createEngine(cluster.config, store);
     this.shadow = createEngine(cluster.uncachedConfig, shadowStore);
     this.laggingEngine = createEngine(cluster.config, laggingStore);

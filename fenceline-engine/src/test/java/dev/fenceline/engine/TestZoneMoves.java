@@ -11,7 +11,6 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.ZoneMove;
-import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Attempt;
@@ -160,19 +159,22 @@ final class TestZoneMoves {
     return commitAttempt(createAttempt(cluster.createDecision(), group, effects));
   }
 
+  /** Parses the batch under the protocol version of the last change. */
+  ParsedBatch createBatch(int group, Principal sender, Request request) {
+    return ParsedBatch.parseBatch(
+        config,
+        group,
+        Batches.signBatch(new DigestKeyring(sender), group, List.of(request)).batch());
+  }
+
   void applyChange(MembershipChange.Builder change) {
     SignedChange signed =
         MembershipChanges.signChange(config, new DigestKeyring(Principal.OPERATOR), change);
     config = MembershipChanges.applyChanges(config, List.of(signed));
     for (TestGroup group : cluster.groups) {
       Request request = Request.newBuilder().setMembershipChange(signed).build();
-      Keyring keyring = new DigestKeyring(Principal.ofReplica(group.group, 0));
       group.executeBlock(
-          List.of(
-              ParsedBatch.parseBatch(
-                  config,
-                  group.group,
-                  Batches.signBatch(keyring, group.group, List.of(request)).batch())));
+          List.of(createBatch(group.group, Principal.ofReplica(group.group, 0), request)));
     }
   }
 }

@@ -82,6 +82,15 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  /** The state tells shards from applications, and an executor's updates have a scope. */
+  public boolean replicatesConsumerRoles() {
+    return isAtLeast(V5);
+  }
+
+  public boolean sealsAfterFinishedCommands() {
+    return isAtLeast(V5);
+  }
+
   public boolean holdsUndeliveredBlocks() {
     return isAtLeast(V4);
   }

@@ -38,6 +38,7 @@ public final class RestoreAcceptance {
   private final RecoverySession session;
   private final Path clusterRoot;
   private final CertificateSource files;
+  private boolean areCommandsReconciled;
 
   /** An instance runs one command. {@code clusterRoot} gets the reports and a copy of the plan. */
   public RestoreAcceptance(RecoveryAccess access, Path clusterRoot, CertificateSource files)
@@ -45,6 +46,11 @@ public final class RestoreAcceptance {
     this.session = new RecoverySession(access);
     this.clusterRoot = clusterRoot;
     this.files = files;
+  }
+
+  /** Lets the executors run commands again in each group that this command accepts or repeats. */
+  public void confirmReconciledCommands() {
+    areCommandsReconciled = true;
   }
 
   /** Returns a fresh receipt of {@code group}. */
@@ -108,6 +114,7 @@ public final class RestoreAcceptance {
               ? readPlan(Objects.requireNonNull(recovery), heads.keySet())
               : createPlan(heads, suspended, excludedGroups, report);
       if (plan != null) {
+        signReconciliations(suspended);
         PlanExecution execution = new PlanExecution(session, plan, heads);
         List<PartStatus> statuses = execution.applyPlan();
         recordInfeasibleRepairs(plan, statuses, heads.values());
@@ -153,6 +160,7 @@ public final class RestoreAcceptance {
    */
   public List<PartStatus> repeatAcceptance(int group) throws IOException {
     Inspection head = session.inspectGroup(group);
+    signReconciliations(List.of(head));
     signRestores(head);
     for (RecoveryRecord recovery : session.getLog().listRecoveries().reversed()) {
       if (recovery.getRestoresList().contains(describeRestore(head))) {
@@ -227,6 +235,12 @@ public final class RestoreAcceptance {
     suspended.forEach(head -> recovery.addRestores(describeRestore(head)));
     publishPlan(plan, recovery, heads.values());
     return plan;
+  }
+
+  private void signReconciliations(List<Inspection> restored) throws IOException {
+    for (Inspection head : areCommandsReconciled ? restored : List.<Inspection>of()) {
+      CommandReconciliations.signReconciliation(session, head);
+    }
   }
 
   private void publishPlan(

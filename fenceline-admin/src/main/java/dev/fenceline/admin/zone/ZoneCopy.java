@@ -118,8 +118,13 @@ final class ZoneCopy {
   }
 
   private @Nullable String findObstacle(long sourceSequence, long targetSequence) {
-    if (!isAcknowledged(source, sourceSequence)) {
-      return describeConsumer(move.source(), source, sourceSequence);
+    String delivery = findUnfinishedDelivery(sourceSequence);
+    if (delivery != null) {
+      return delivery;
+    }
+    if (source.hasFinishedSequence() && !target.hasFinishedSequence()) {
+      return "waiting for an executor to start in group=%d, since one runs the commands of group=%d"
+          .formatted(move.target(), move.source());
     }
     if (!isAcknowledged(target, targetSequence)) {
       return describeConsumer(move.target(), target, targetSequence);
@@ -127,6 +132,21 @@ final class ZoneCopy {
     return source.getOldestReservationAgeMs() > options.freezeTimeout().toMillis()
         ? "waiting for a reservation in the zone with age_ms=%d, which `fenceline cluster status` lists"
             .formatted(source.getOldestReservationAgeMs())
+        : null;
+  }
+
+  /** Describes a consumer or an executor of the source that has not reached {@code sequence}. */
+  private @Nullable String findUnfinishedDelivery(long sequence) {
+    if (!isAcknowledged(source, sequence)) {
+      return describeConsumer(move.source(), source, sequence);
+    }
+    return source.hasFinishedSequence() && source.getFinishedSequence() < sequence
+        ? "waiting for an executor of shared consumer %d, which has finished sequence=%d of group=%d; expected %d"
+            .formatted(
+                source.getSlowestSharedConsumer(),
+                source.getFinishedSequence(),
+                move.source(),
+                sequence)
         : null;
   }
 
@@ -148,9 +168,10 @@ final class ZoneCopy {
   }
 
   private String describeFreezeFailure() {
-    return source.getUnsettledCount() > 0 || isAcknowledged(source, source.getLastChangeSequence())
+    String delivery = findUnfinishedDelivery(source.getLastChangeSequence());
+    return source.getUnsettledCount() > 0 || delivery == null
         ? "with unsettled_count=%d in the zone".formatted(source.getUnsettledCount())
-        : describeConsumer(move.source(), source, source.getLastChangeSequence());
+        : delivery;
   }
 
   /** Seals the zone and activates the target, unless the last status rules that out. */
@@ -158,7 +179,7 @@ final class ZoneCopy {
     if (!isCaughtUp()
         || source.getHasOpenPage()
         || source.getUnsettledCount() > 0
-        || !isAcknowledged(source, source.getLastChangeSequence())) {
+        || findUnfinishedDelivery(source.getLastChangeSequence()) != null) {
       return false;
     }
     long startNanos =

@@ -5,8 +5,11 @@ import dev.fenceline.admin.restore.NetworkRecoveryAccess;
 import dev.fenceline.admin.restore.PartStatus;
 import dev.fenceline.admin.restore.RecoveryReport;
 import dev.fenceline.admin.restore.RestoreAcceptance;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.Receipt;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -47,12 +50,21 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
           "A backup that `restore` has cut back. Its results supply the blocks that an earlier restore has kept.")
   List<Path> backups = new ArrayList<>();
 
+  @Option(
+      names = "--commands-reconciled",
+      description =
+          "Let the executors run commands again. The restore may have lost commands that have run, so first compare the equipment with the restored state, and stop the planners from retrying those. It also works after the group has resumed.")
+  boolean areCommandsReconciled;
+
   @Override
   void runCommand(ClusterDirectory directory, NetworkRecoveryAccess access) throws IOException {
     for (Path backup : backups) {
       access.addBackup(backup);
     }
     var acceptance = new RestoreAcceptance(access, directory.getRoot(), files);
+    if (areCommandsReconciled) {
+      acceptance.confirmReconciledCommands();
+    }
     if (excludedGroups.contains(group)
         || access.getVerifier().getConfig().log().isExcluded(group)) {
       throw new IOException("group=" + group + " is excluded because of a fork, and cannot resume");
@@ -63,6 +75,7 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
     }
     if (acceptance.isRecoveryPending(group)) {
       printReport(acceptance.acceptRestores(waiverIds, excludedGroups));
+      warnOfHeldExecutors(access.getVerifier().getConfig());
       return;
     }
     PrintWriter output = spec.commandLine().getOut();
@@ -106,6 +119,21 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
       return "a source contradicts a restore; restore again as the CONFLICT line says";
     }
     return "a source is unreachable or incomplete; remove the cause and run this command again";
+  }
+
+  private void warnOfHeldExecutors(ClusterConfig config) {
+    if (config.getPrincipals(Principal.Role.CONSUMER).size() == config.listLedgerShards().size()) {
+      return;
+    }
+    for (AcceptedRestore restore : config.log().listRecoveries().getLast().getRestoresList()) {
+      if (config.log().getReconciledRestartEpoch(restore.getGroup()) < restore.getRestartEpoch()) {
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "No executor runs the commands of group %d, since the restore may have lost some that have run. Reconcile the equipment, and then run `fenceline group accept-restore --group %1$d --commands-reconciled`.%n",
+                restore.getGroup());
+      }
+    }
   }
 
   private void warnOfUnusedFiles(String cause) {

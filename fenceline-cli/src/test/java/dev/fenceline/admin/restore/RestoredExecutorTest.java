@@ -9,8 +9,12 @@ import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.CommandReport;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.FailoverAction;
+import dev.fenceline.protocol.wire.FailoverResult;
+import dev.fenceline.protocol.wire.FailoverState;
+import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Request;
 import java.io.IOException;
@@ -57,7 +61,7 @@ class RestoredExecutorTest extends RecoveryTestBase {
   }
 
   @Test
-  void leavesTheAnswerToTheShardIfNoExecutorHasStarted() throws IOException {
+  void reportsUnknownAlthoughNoSourceShowsAnExecutor() throws IOException {
     takeOver(EngineCluster.LEDGER, CommandCursors.LEDGER_CONSUMER);
     Planner.Run reinstated = commitCommand();
     cluster.recordBlocks(0);
@@ -66,25 +70,64 @@ class RestoredExecutorTest extends RecoveryTestBase {
     resumeGroups(List.of());
 
     assertApplied(0, reinstated);
-    assertThat(listStates(reinstated)).isEmpty();
+    assertThat(listStates(reinstated)).containsExactly(CommandState.COMMAND_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsTheExecutorUntilAnAcceptanceConfirmsTheReconciliation(boolean hasResumed)
+      throws IOException {
+    takeOver(APPLICATION, APPLICATION.index());
+    cluster.recordBlocks(0);
+    loseGroups(0);
+    if (hasResumed) {
+      resumeGroups(List.of());
+      assertThat(retryTakeover().hasUnreconciledGroup()).isTrue();
+      assertThat(retryTakeover().getState().getInstanceId()).isZero();
+    }
+
+    var acceptance = new RestoreAcceptance(cluster, directory, EngineCluster.parseFiles(List.of()));
+    acceptance.confirmReconciledCommands();
+    if (hasResumed) {
+      acceptance.repeatAcceptance(0);
+    } else {
+      acceptance.acceptRestores(Set.of(), Set.of());
+    }
+
+    cluster.awaitMembership(0);
+    assertThat(retryTakeover().getState().getInstanceId()).isOne();
+  }
+
+  private FailoverResult retryTakeover() {
+    FailoverUpdate.Builder update = createUpdate(APPLICATION.index());
+    FailoverState state = submitUpdate(APPLICATION, update).getState();
+    return submitUpdate(
+        APPLICATION,
+        update
+            .setAction(FailoverAction.FAILOVER_TAKE_OVER)
+            .setRestartEpoch(state.getRestartEpoch())
+            .setRevision(state.getRevision()));
   }
 
   private void takeOver(Principal sender, int sharedConsumer) {
-    Request.Builder request = Request.newBuilder();
-    request
-        .getFailoverBuilder()
+    FailoverUpdate.Builder update =
+        createUpdate(sharedConsumer).setAction(FailoverAction.FAILOVER_TAKE_OVER);
+    assertThat(submitUpdate(sender, update).getState().getEpoch()).isOne();
+  }
+
+  private static FailoverUpdate.Builder createUpdate(int sharedConsumer) {
+    return FailoverUpdate.newBuilder()
         .setSharedConsumer(sharedConsumer)
         .setInstanceId(1)
-        .setAction(FailoverAction.FAILOVER_TAKE_OVER);
-    assertThat(
-            cluster
-                .executeRequest(0, sender, request)
-                .getFirst()
-                .result()
-                .getFailover()
-                .getState()
-                .getEpoch())
-        .isOne();
+        .setScope(CommandScope.SCOPE_ALL);
+  }
+
+  private FailoverResult submitUpdate(Principal sender, FailoverUpdate.Builder update) {
+    return cluster
+        .executeRequest(0, sender, Request.newBuilder().setFailover(update))
+        .getFirst()
+        .result()
+        .getFailover();
   }
 
   private Planner.Run commitCommand() {

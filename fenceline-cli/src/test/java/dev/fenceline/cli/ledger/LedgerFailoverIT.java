@@ -137,7 +137,7 @@ final class LedgerFailoverIT {
 
   @Test
   void recoversASoleShardAndPrefersTheReportsOfAnApplication() throws Exception {
-    startCluster("--application-consumers=1");
+    startCluster("--no-ledger-standbys");
     ledger.setOutage(BROKEN_CRANE, true, "hoist fault").join();
     Outcome.Committed claimed = commitCommand(CRANE);
     assertThat(awaitState(claimed, CRANE)).isEqualTo(CommandState.COMMAND_EXECUTED);
@@ -151,6 +151,8 @@ final class LedgerFailoverIT {
     assertThat(awaitState(refused, BROKEN_CRANE)).isEqualTo(CommandState.COMMAND_REFUSED);
     assertThat(awaitState(claimed, CRANE)).isEqualTo(CommandState.COMMAND_UNKNOWN);
 
+    // Lookups would await the executor of an application that had joined earlier.
+    runCommand("member", "add", "--directory", root, "consumer-1", "--groups=0").getOutput();
     try (var executor =
         CommandExecutor.start(
             root,

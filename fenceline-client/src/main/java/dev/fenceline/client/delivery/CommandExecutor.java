@@ -61,8 +61,8 @@ public interface CommandExecutor extends AutoCloseable {
   CompletableFuture<Void> getTermination();
 
   /**
-   * Runs the commands that it has claimed, reports them, and lets a standby take over at once. It
-   * waits up to 30 s for that. Do not call it from the handler.
+   * Awaits the running handlers, reports their results, and lets a standby take over the other
+   * commands. It waits up to 30 s for that. Do not call it from the handler.
    */
   @Override
   void close();

@@ -17,6 +17,8 @@ public record ExecutorOptions(
     Predicate<String> resourceFilter,
     int maxClaimedCommands,
     boolean acknowledgesBlocks) {
+  private static final Predicate<String> ALL_RESOURCES = resource -> true;
+
   public ExecutorOptions {
     if (sharedConsumer < 0 || sharedConsumer >= CommandCursors.LEDGER_CONSUMER) {
       throw new IllegalArgumentException(
@@ -30,7 +32,12 @@ public record ExecutorOptions(
   }
 
   public static ExecutorOptions forSharedConsumer(int sharedConsumer) {
-    return new ExecutorOptions(sharedConsumer, resource -> true, 64, true);
+    return new ExecutorOptions(sharedConsumer, ALL_RESOURCES, 64, true);
+  }
+
+  /** Without a filter, all executors of a group are instances of one shared consumer. */
+  public boolean hasResourceFilter() {
+    return !resourceFilter.equals(ALL_RESOURCES);
   }
 
   public ExecutorOptions withResourceFilter(Predicate<String> filter) {

@@ -2,12 +2,14 @@ package dev.fenceline.client.stream;
 
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.delivery.CommandId;
+import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.effect.Effect;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** The commands of one group that are delivered and not finished, in stream order. */
@@ -34,6 +36,11 @@ final class CommandQueue {
       this.id = id;
       this.decision = decision;
       this.command = command;
+    }
+
+    void finish(ReportQueue reports, CommandResult result) {
+      phase = Phase.DONE;
+      reports.addResult(cursor, id, result, new CompletableFuture<>());
     }
   }
 
@@ -116,11 +123,11 @@ final class CommandQueue {
         return entry.cursor - 1;
       }
     }
-    return CommandCursors.createBlockEnd(deliveredSequence);
+    return getDeliveredCursor();
   }
 
-  boolean exceedsClaimLimit(int maxClaimedCount) {
-    return findCursorAfter(maxClaimedCount) < CommandCursors.createBlockEnd(deliveredSequence);
+  long getDeliveredCursor() {
+    return CommandCursors.createBlockEnd(deliveredSequence);
   }
 
   boolean hasUnclaimedThrough(long cursor) {

@@ -48,7 +48,13 @@ public final class ExecutorEndpoint implements CommandExecutor {
             startGroup(
                 group,
                 new GroupExecutor(
-                    environment, consumer.getStreams(), gate, group, options, handler)));
+                    environment,
+                    consumer.getStreams(),
+                    gate,
+                    group,
+                    options,
+                    handler,
+                    this::onConflict)));
     // Without its key or its thread, an instance can report nothing more.
     var unused =
         consumer
@@ -139,6 +145,13 @@ public final class ExecutorEndpoint implements CommandExecutor {
         executors.values().stream()
             .map(executor -> executor.termination)
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A conflict stops only its own group, unless no other is left. */
+  private void onConflict(Throwable failure) {
+    if (executors.values().stream().allMatch(GroupExecutor::hasConflict)) {
+      onFailure(failure);
+    }
   }
 
   /** Stops the other groups too, so that a standby takes them over. */

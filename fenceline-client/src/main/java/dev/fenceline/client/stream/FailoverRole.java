@@ -69,9 +69,12 @@ public final class FailoverRole {
     }
   }
 
-  /** Takes a state from the stream, which may be old or that of another shared consumer. */
+  /**
+   * Takes a state from the stream, which may be old or that of another shared consumer. The group
+   * may have selected one with another index than the requested one.
+   */
   public void onStreamState(FailoverState certified) {
-    if (state != null && certified.getSharedConsumer() == sharedConsumer) {
+    if (state != null && certified.getSharedConsumer() == state.getSharedConsumer()) {
       adoptState(certified);
     }
   }

@@ -11,28 +11,26 @@ import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.delivery.FencingToken;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.CommandCursors;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.wire.CommandReport;
-import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailoverAction;
 import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.FailoverUpdate;
-import java.util.ArrayDeque;
+import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +50,12 @@ final class GroupExecutor {
   /** Acknowledged blocks are delivered again, since the group's cursors decide what runs. */
   private static final StreamMode MODE = new StreamMode(true, Long.MAX_VALUE, Long.MAX_VALUE);
 
-  private record QueuedReport(CommandReport report, CompletableFuture<Void> certification) {}
+  /** These refusals concern one group, and end if its other executors change. */
+  private static final Set<ReasonCode> CONFLICT_REASONS =
+      Set.of(
+          ReasonCode.SHARED_CONSUMER_UNKNOWN,
+          ReasonCode.UNFILTERED_EXECUTOR_EXISTS,
+          ReasonCode.FILTERED_EXECUTOR_EXISTS);
 
   final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Environment environment;
@@ -62,12 +65,18 @@ final class GroupExecutor {
   private final ExecutorOptions options;
   private final Function<ClaimedCommand, CompletableFuture<CommandResult>> handler;
   private final FailoverRole role;
-  private final LostCommandCheck lostCommands =
-      new LostCommandCheck(this::openProbe, this::onProbeFailed);
-  private final Deque<QueuedReport> reports = new ArrayDeque<>();
+  private final Consumer<DeliveryException> conflictListener;
+  private final ReportQueue reports = new ReportQueue();
   private final Set<String> busyResources = new HashSet<>();
 
   private CommandQueue queue;
+
+  /** Null while this instance is not active. */
+  private @Nullable EpochClaims claims;
+
+  /** The restart epoch in which the last command was delivered. */
+  private long commandRestartEpoch = Long.MAX_VALUE;
+
   private @Nullable GroupSubscription subscription;
   private long subscribedRestartEpoch;
   private long subscribedSequence;
@@ -84,6 +93,7 @@ final class GroupExecutor {
   private boolean isStateCurrent;
 
   private boolean isClosing;
+  private boolean hasConflict;
   private String refusalMessage = "";
   private volatile CommandExecutor.Status status =
       new CommandExecutor.Status(Optional.empty(), 0, Optional.empty());
@@ -94,7 +104,9 @@ final class GroupExecutor {
       MovedCommandGate gate,
       int group,
       ExecutorOptions options,
-      Function<ClaimedCommand, CompletableFuture<CommandResult>> handler) {
+      Function<ClaimedCommand, CompletableFuture<CommandResult>> handler,
+      Consumer<DeliveryException> conflictListener) {
+    this.conflictListener = conflictListener;
     this.environment = environment;
     this.streams = streams;
     this.gate = gate;
@@ -110,7 +122,12 @@ final class GroupExecutor {
     return status;
   }
 
-  /** The connections also bring the switch to protocol version 4. */
+  /** Returns whether the group has refused this instance's shared consumer or filter. */
+  boolean hasConflict() {
+    return hasConflict;
+  }
+
+  /** The connections also bring a switch of the protocol version. */
   void start() {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       environment.network().getConnection(Principal.ofReplica(group, index));
@@ -126,18 +143,10 @@ final class GroupExecutor {
   }
 
   void addReport(CommandId id, CommandResult result, CompletableFuture<Void> certification) {
-    CommandReport report =
-        CommandReport.newBuilder()
-            .setCommitTimestamp(id.commitTimestamp())
-            .setBranchId(id.branchId().bytes())
-            .setEffectIndex(id.effectIndex())
-            .setState(CommandState.valueOf("COMMAND_" + result.state()))
-            .setResult(result.text())
-            .build();
-    reports.add(new QueuedReport(report, certification));
+    reports.addResult(ReportQueue.NO_CURSOR, id, result, certification);
   }
 
-  /** Claims nothing more, and terminates once the claimed commands are reported. */
+  /** Claims nothing more, and terminates once the claimed commands are reported or returned. */
   void startClosing() {
     isClosing = true;
     advance();
@@ -145,11 +154,10 @@ final class GroupExecutor {
 
   void terminate(@Nullable Throwable failure) {
     endSubscription();
-    lostCommands.cancelProbe();
     if (pendingUpdate != null) {
       pendingUpdate.cancel(false);
     }
-    reports.forEach(queued -> queued.certification().completeExceptionally(createEndFailure()));
+    reports.failAll(createEndFailure());
     if (failure == null) {
       termination.complete(null);
     } else {
@@ -167,6 +175,15 @@ final class GroupExecutor {
       return;
     }
     FailoverState state = role.findState();
+    if (state != null && mayHaveLostCommands(state)) {
+      terminate(
+          new DeliveryException(
+              DeliveryException.Code.COMMITS_LOST,
+              group,
+              "a restore may have lost commands that have run, and a retry of their decisions would"
+                  + " run them again; reconcile the equipment, then restart this executor"));
+      return;
+    }
     if (state != null) {
       gate.recordState(group, state);
       updateSubscription(state);
@@ -185,14 +202,26 @@ final class GroupExecutor {
     return environment.config().getProtocolVersion().hasConsumerFailover();
   }
 
+  private boolean declaresScope() {
+    return environment.config().getProtocolVersion().replicatesConsumerRoles();
+  }
+
+  /** Returns whether the group has produced {@code state} under protocol version 5 or later. */
+  private static boolean hasScope(FailoverState state) {
+    return state.getScope() != CommandScope.SCOPE_UNDECLARED;
+  }
+
+  /** Release 0.3.0 can accept a restore under version 4, and the group then holds no executor. */
+  private boolean mayHaveLostCommands(FailoverState state) {
+    return !hasScope(state) && commandRestartEpoch < state.getRestartEpoch();
+  }
+
   private void updateSubscription(FailoverState state) {
     if (subscription != null && subscribedRestartEpoch != state.getRestartEpoch()) {
       endSubscription();
     }
     long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
-    if (subscription == null
-        && isStateCurrent
-        && lostCommands.checkHistory(state.getRestartEpoch())) {
+    if (subscription == null && isStateCurrent) {
       subscribe(new Position(group, finishedSequence, state.getRestartEpoch(), ""));
     }
     queue.removeThrough(state.getFinishedCursor());
@@ -216,6 +245,7 @@ final class GroupExecutor {
     // This process may have started commands that it now receives again.
     role.renewInstanceId();
     queue = startedQueue;
+    claims = null;
     subscribedRestartEpoch = start.getEpoch();
     subscribedSequence = start.getSequence();
     var started =
@@ -232,34 +262,6 @@ final class GroupExecutor {
         started
             .getTermination()
             .whenComplete((result, failure) -> onSubscriptionEnded(started, failure));
-  }
-
-  private GroupSubscription openProbe(Position start) {
-    var probe =
-        new GroupSubscription(
-            environment, streams, MODE, environment.scheduler()::execute, start, delivery -> {});
-    probe.openStream(start);
-    return probe;
-  }
-
-  private void onProbeFailed(Throwable wrapper) {
-    if (!(wrapper.getCause() instanceof DeliveryException failure)) {
-      terminate(wrapper);
-    } else if (failure.isRetryable()) {
-      refusalMessage = String.valueOf(failure.getMessage());
-      restartAfterDelay();
-    } else if (failure.getCode() == DeliveryException.Code.COMMITS_LOST) {
-      terminate(
-          new DeliveryException(
-              failure.getCode(),
-              group,
-              "a restore has lost commands that may have run, and a retry of their decisions would"
-                  + " run them again; reconcile the equipment, then restart this executor",
-              null,
-              failure));
-    } else {
-      terminate(failure);
-    }
   }
 
   private void scheduleDelivery(Runnable task) {
@@ -283,7 +285,7 @@ final class GroupExecutor {
       int commandCount = queue.entries.size();
       queue.addBlock(block);
       if (queue.entries.size() > commandCount) {
-        lostCommands.recordCommandBlock(block.getPosition());
+        commandRestartEpoch = subscribedRestartEpoch;
       }
       gate.recordSeals(block.block());
       for (FailoverResult result : block.block().listFailoverResults()) {
@@ -316,6 +318,7 @@ final class GroupExecutor {
   private void endSubscription() {
     queue.entries.forEach(this::refuseIfClaimed);
     queue = new CommandQueue(group, options.resourceFilter(), 0);
+    claims = null;
     if (subscription != null) {
       subscription.cancel();
       subscription = null;
@@ -329,38 +332,35 @@ final class GroupExecutor {
   /** Only this process could start the command, so it knows that the command never runs. */
   private void refuseIfClaimed(CommandQueue.Entry entry) {
     if (entry.phase == CommandQueue.Phase.CLAIMED) {
-      finishEntry(entry, CommandResult.ofRefused("its instance lost its epoch before it started"));
+      entry.finish(
+          reports, CommandResult.ofRefused("its instance lost its epoch before it started"));
     }
   }
 
   private void startCommands(FailoverState state) {
-    if (!role.isActive()) {
+    if (claims != null && (!role.isActive() || claims.getEpoch() != state.getEpoch())) {
       queue.entries.forEach(this::refuseIfClaimed);
+      claims = null;
+    }
+    if (!role.isActive() || subscription == null) {
+      return;
+    }
+    if (claims == null) {
+      claims = new EpochClaims(queue, reports, state);
+    }
+    claims.applyState(state);
+    if (isClosing && hasScope(state)) {
       return;
     }
     for (CommandQueue.Entry entry : queue.entries) {
       if (entry.cursor > state.getClaimedCursor()) {
         break;
       }
-      if (entry.phase == CommandQueue.Phase.UNCLAIMED) {
-        classifyEntry(entry, state);
-      }
       if (entry.phase == CommandQueue.Phase.CLAIMED
-          && (options.acknowledgesBlocks()
-              || gate.isOpen(group, entry.command.resource(), entry.id.commitTimestamp()))
-          && busyResources.add(entry.command.resource())) {
+          && !busyResources.contains(entry.command.resource())
+          && gate.isOpen(group, entry.command.resource(), entry.id.commitTimestamp())) {
         startCommand(entry, state);
       }
-    }
-  }
-
-  private void classifyEntry(CommandQueue.Entry entry, FailoverState state) {
-    if (entry.id.commitTimestamp() <= state.getMaxRestoredTimestamp()) {
-      finishEntry(entry, CommandResult.ofUnknown("it may have run before a restore of the group"));
-    } else if (entry.cursor <= state.getInheritedCursor()) {
-      finishEntry(entry, CommandResult.ofUnknown("an instance claimed it, and did not report"));
-    } else {
-      entry.phase = CommandQueue.Phase.CLAIMED;
     }
   }
 
@@ -368,6 +368,7 @@ final class GroupExecutor {
     entry.phase = CommandQueue.Phase.RUNNING;
     commandStartTimeMs = role.getTimeMs();
     String resource = entry.command.resource();
+    busyResources.add(resource);
     var command =
         new ClaimedCommand(
             entry.id, entry.decision, resource, entry.command.command(), createToken(state));
@@ -377,23 +378,18 @@ final class GroupExecutor {
             .thenAcceptAsync(
                 result -> {
                   busyResources.remove(resource);
-                  finishEntry(entry, result);
+                  entry.finish(reports, result);
                   advance();
                 },
                 environment.scheduler()::execute);
   }
 
-  private void finishEntry(CommandQueue.Entry entry, CommandResult result) {
-    entry.phase = CommandQueue.Phase.DONE;
-    addReport(entry.id, result, new CompletableFuture<>());
-  }
-
   private void sendUpdateIfDue(@Nullable FailoverState state) {
     FailoverUpdate.Builder update;
-    if (state == null || !isStateCurrent) {
+    if (state == null || !isStateCurrent || (declaresScope() && !hasScope(state))) {
       update = role.startUpdate(FailoverAction.FAILOVER_READ);
-    } else if (role.isActive()) {
-      update = createAdvance(state);
+    } else if (claims != null) {
+      update = createAdvance(claims, state);
     } else {
       boolean hasWork = state.getInstanceId() == 0 || queue.hasWorkAfter(state.getFinishedCursor());
       FailoverAction action =
@@ -408,16 +404,21 @@ final class GroupExecutor {
     }
   }
 
-  private FailoverUpdate.@Nullable Builder createAdvance(FailoverState state) {
-    FailoverUpdate.Builder update = role.startUpdate(FailoverAction.FAILOVER_ADVANCE);
-    // A command is finished only together with its report, or after it.
-    if (reports.size() <= Limits.MAX_REPORTS_PER_UPDATE) {
-      update
-          .setFinishedCursor(queue.findFinishedCursor())
-          .setClaimedCursor(queue.findCursorAfter(isClosing ? 0 : options.maxClaimedCommands()));
-      if (isClosing && busyResources.isEmpty()) {
-        return update.setAction(FailoverAction.FAILOVER_RELEASE);
-      }
+  private FailoverUpdate.@Nullable Builder createAdvance(EpochClaims active, FailoverState state) {
+    FailoverUpdate.Builder update =
+        role.startUpdate(FailoverAction.FAILOVER_ADVANCE)
+            .setFinishedCursor(queue.findFinishedCursor());
+    if (!reports.hasRoomForResults()) {
+      // A crash would leave these results unknown too, so they count as claims.
+      return update.addAllReturnedCursors(state.getReturnedCursorsList());
+    }
+    int maxCount = isClosing ? 0 : options.maxClaimedCommands();
+    boolean changesClaims =
+        hasScope(state)
+            ? active.selectClaims(update, state, maxCount)
+            : active.selectPrefix(update, maxCount);
+    if (isClosing && busyResources.isEmpty() && reports.hasRoomForAll()) {
+      return update.setAction(FailoverAction.FAILOVER_RELEASE);
     }
     boolean isHeartbeatDue =
         queue.hasWorkAfter(state.getFinishedCursor())
@@ -428,15 +429,17 @@ final class GroupExecutor {
             || isHeartbeatDue
             || (queue.hasZoneMoveAfter(state.getFinishedCursor())
                 && update.getFinishedCursor() > state.getFinishedCursor())
-            || queue.hasUnclaimedThrough(update.getClaimedCursor())
+            || changesClaims
             || (hasCommands && queue.entries.getFirst().cursor <= update.getFinishedCursor());
     return isDue ? update : null;
   }
 
   private void sendUpdate(FailoverUpdate.Builder update) {
-    reports.stream()
-        .limit(Limits.MAX_REPORTS_PER_UPDATE)
-        .forEach(queued -> update.addReports(queued.report()));
+    reports.fillUpdate(update);
+    if (declaresScope()) {
+      update.setScope(
+          options.hasResourceFilter() ? CommandScope.SCOPE_FILTERED : CommandScope.SCOPE_ALL);
+    }
     sendTimeMs = role.getTimeMs();
     pendingUpdate = streams.getFailoverChannel().submitUpdate(group, update.build());
     var unused =
@@ -444,7 +447,7 @@ final class GroupExecutor {
             (result, failure) -> {
               pendingUpdate = null;
               if (failure == null) {
-                onUpdateCertified(update, result.getState());
+                onUpdateCertified(update, result);
               } else if (failure instanceof RefusalException refusal) {
                 onUpdateRefused(refusal);
               }
@@ -453,20 +456,24 @@ final class GroupExecutor {
             environment.scheduler()::execute);
   }
 
-  private void onUpdateCertified(FailoverUpdate.Builder update, FailoverState state) {
+  private void onUpdateCertified(FailoverUpdate.Builder update, FailoverResult result) {
+    FailoverState state = result.getState();
     role.onOwnResult(state);
+    hasConflict = false;
     isStateCurrent = true;
     refusalMessage = "";
-    for (int index = 0; index < update.getReportsCount(); index++) {
-      reports.removeFirst().certification().complete(null);
-    }
+    reports.completeBatch();
     if (update.getAction() != FailoverAction.FAILOVER_TAKE_OVER) {
       return;
     }
     if (role.isActive()) {
       LOGGER.info("Active in group={} with fencing token {}", group, createToken(state));
     } else if (state.getInstanceId() == 0) {
-      refusalMessage = "a reservation from before the group's restore is unsettled";
+      refusalMessage =
+          result.hasUnreconciledGroup()
+              ? "a restore may have lost commands that have run; reconcile the equipment, then run `fenceline group accept-restore --group %d --commands-reconciled`"
+                  .formatted(result.getUnreconciledGroup())
+              : "a reservation from before the group's restore is unsettled";
       retryTimeMs = role.getTimeMs() + RETRY_INTERVAL_MS;
     }
   }
@@ -475,9 +482,16 @@ final class GroupExecutor {
     refusalMessage = String.valueOf(refusal.getMessage());
     retryTimeMs = role.getTimeMs() + RETRY_INTERVAL_MS;
     ErrorCode code = refusal.getRefusal().getCode();
-    if (code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.PERMISSION_DENIED) {
-      terminate(
-          new DeliveryException(DeliveryException.Code.PERMISSION_DENIED, group, refusalMessage));
+    var failure =
+        new DeliveryException(DeliveryException.Code.PERMISSION_DENIED, group, refusalMessage);
+    if (CONFLICT_REASONS.contains(refusal.getReason().getCode())) {
+      if (!hasConflict) {
+        LOGGER.error("This instance runs no command in group={}: {}", group, refusalMessage);
+      }
+      hasConflict = true;
+      conflictListener.accept(failure);
+    } else if (code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.PERMISSION_DENIED) {
+      terminate(failure);
     }
   }
 
@@ -499,13 +513,17 @@ final class GroupExecutor {
     if (pendingUpdate != null && role.getTimeMs() - sendTimeMs >= STALL_TIMEOUT_MS) {
       return Optional.of("group=" + group + " has not ordered this instance's last update");
     }
-    if (role.isActive()
+    if (claims != null
         && !busyResources.isEmpty()
         && role.getTimeMs() - commandStartTimeMs >= STALL_TIMEOUT_MS
-        && queue.exceedsClaimLimit(options.maxClaimedCommands())) {
+        && (claims.isLimitReached() || queue.isFull())) {
       return Optional.of(
-          "maxClaimedCommands=%d commands run or wait on resources such as %s, so no later one starts"
-              .formatted(options.maxClaimedCommands(), Collections.min(busyResources)));
+          "%s commands run or wait on resources such as %s, so no later one starts"
+              .formatted(
+                  claims.isLimitReached()
+                      ? "maxClaimedCommands=" + options.maxClaimedCommands()
+                      : queue.entries.size(),
+                  Collections.min(busyResources)));
     }
     return Optional.ofNullable(subscription).flatMap(current -> current.getStatus().stallCause());
   }

@@ -1,6 +1,7 @@
 package dev.fenceline.client.stream;
 
 import dev.fenceline.protocol.CommandCursors;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.runtime.Environment;
@@ -11,13 +12,14 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Holds a moved resource's commands in the target until the source's are finished. Only an executor
- * that acknowledges nothing needs it: otherwise the seal has waited for those commands.
+ * Holds a moved resource's commands in the target until the source's are finished. Only a move that
+ * began before protocol version 5 needs it: a later seal has waited for those commands.
  */
 final class MovedCommandGate {
   private final Environment environment;
   private final Map<Integer, FailoverState> statesByGroup = new HashMap<>();
   private final Map<Integer, ZoneSeal> sealsByMoveId = new HashMap<>();
+  private final Map<Integer, ProtocolVersion> versionsByMoveId = new HashMap<>();
 
   MovedCommandGate(Environment environment) {
     this.environment = environment;
@@ -42,18 +44,28 @@ final class MovedCommandGate {
     }
     ClusterConfig.Member self = config.members().get(environment.keyring().getPrincipal());
     for (ZoneMove move : config.getShardMap().listMoves(resource)) {
-      if (move.target() != group
+      if (move.source() == group
           || move.state() == ZoneMove.State.CANCELLED
           || self == null
-          || !self.consumedGroups().contains(move.source())) {
+          || !self.consumedGroups().contains(move.source())
+          || config.log().isExcluded(move.source())
+          || hasSealWaited(config, move)) {
         continue;
       }
       ZoneSeal seal = sealsByMoveId.computeIfAbsent(move.id(), config.log()::findZoneSeal);
-      if (seal == null || (seal.getTimestamp() < commitTimestamp && !isFinished(move, seal))) {
+      if (seal == null
+          ? move.target() == group
+          : seal.getTimestamp() < commitTimestamp && !isFinished(move, seal)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean hasSealWaited(ClusterConfig config, ZoneMove move) {
+    return versionsByMoveId
+        .computeIfAbsent(move.id(), id -> config.log().truncateTo(id).getProtocolVersion())
+        .sealsAfterFinishedCommands();
   }
 
   private boolean isFinished(ZoneMove move, ZoneSeal seal) {

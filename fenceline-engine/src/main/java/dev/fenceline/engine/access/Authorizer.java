@@ -48,6 +48,7 @@ public final class Authorizer {
   private ClusterConfig config;
 
   private CertificateVerifier verifier;
+  private List<Integer> applications = List.of();
 
   /** Of the batch that is executing. */
   private boolean isTimestampProofUnknown;
@@ -125,6 +126,16 @@ public final class Authorizer {
 
   public List<Integer> listConsumers() {
     return GroupConfigs.listConsumers(config, group);
+  }
+
+  /** It needs rules version 5. */
+  public boolean hasLedgerShard() {
+    return listConsumers().size() > applications.size();
+  }
+
+  /** Lists the consumers that are no ledger shards. It needs rules version 5. */
+  public List<Integer> listApplications() {
+    return applications;
   }
 
   /** Verifies a proof that a request carries, and returns its first receipt. */
@@ -317,6 +328,10 @@ public final class Authorizer {
     }
     grantedTerminalIndexes.clear();
     grantedGroups.clear();
+    applications =
+        listConsumers().stream()
+            .filter(index -> config.getMember(Principal.ofConsumer(index)).port() == 0)
+            .toList();
     for (Principal coordinator : config.getPrincipals(Principal.Role.COORDINATOR)) {
       BitSet granted = new BitSet();
       terminalIndexes.forEach(

@@ -4,7 +4,6 @@ import dev.fenceline.engine.access.BlockBudget;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.WriteBuffer;
-import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.EffectCursor;
@@ -13,7 +12,6 @@ import dev.fenceline.protocol.wire.CommandReport;
 import dev.fenceline.protocol.wire.CommandReportOrBuilder;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.ErrorCode;
-import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +79,6 @@ public final class CommandReports {
    * @param sequence the block that applied them, or 0 if a restore has reinstated them
    */
   public List<CommandReport> listReports(Applied applied, String resource, long sequence) {
-    List<FailoverState> applications = group.sharedConsumers.listApplications();
     List<CommandReport> reports = new ArrayList<>();
     for (var cursor = new EffectCursor(applied.getPart().toByteArray()); cursor.advance(); ) {
       if (cursor.getOperation() != EffectCursor.EXTERNAL_COMMAND
@@ -98,8 +95,8 @@ public final class CommandReports {
       CommandReport stored = isExpired(report) ? null : findRow(report);
       if (stored != null) {
         reports.add(report.mergeFrom(stored).build());
-      } else if (!applications.isEmpty()) {
-        inferState(report, sequence, applications)
+      } else if (group.sharedConsumers.mayHaveExecutor()) {
+        inferState(report, sequence)
             .ifPresent(state -> reports.add(report.setState(state).build()));
       }
     }
@@ -107,21 +104,28 @@ public final class CommandReports {
   }
 
   /** Returns nothing if every application has passed the command without a report. */
-  private Optional<CommandState> inferState(
-      CommandReportOrBuilder command, long sequence, List<FailoverState> applications) {
+  private Optional<CommandState> inferState(CommandReportOrBuilder command, long sequence) {
+    SharedConsumers consumers = group.sharedConsumers;
     if (isExpired(command)) {
-      return Optional.of(CommandState.COMMAND_EXPIRED);
+      return consumers.listApplications().isEmpty()
+          ? Optional.empty()
+          : Optional.of(CommandState.COMMAND_EXPIRED);
     }
-    long blockEnd = CommandCursors.createBlockEnd(sequence);
-    boolean isPassed =
-        sequence > 0
-            && applications.stream().allMatch(state -> state.getFinishedCursor() >= blockEnd);
-    if (sequence == 0
-        || command.getCommitTimestamp() <= group.sharedConsumers.getMaxRestoredTimestamp()) {
+    long maxRestoredTimestamp = consumers.getMaxRestoredTimestamp();
+    if (sequence == 0 || command.getCommitTimestamp() <= maxRestoredTimestamp) {
       // Its report may have been in the lost history.
       return Optional.of(CommandState.COMMAND_UNKNOWN);
     }
-    return isPassed ? Optional.empty() : Optional.of(CommandState.COMMAND_PENDING);
+    boolean awaitsBound =
+        group.rules.replicatesConsumerRoles()
+            && group.restores.getRestartEpoch() > 0
+            && maxRestoredTimestamp == 0;
+    if (awaitsBound || sequence > consumers.findPassedSequence()) {
+      return Optional.of(CommandState.COMMAND_PENDING);
+    }
+    return consumers.isSkipped(sequence)
+        ? Optional.of(CommandState.COMMAND_UNKNOWN)
+        : Optional.empty();
   }
 
   /** Deletes the reports that have expired since {@code previousTimestamp} was the limit. */

@@ -295,6 +295,10 @@ public final class GroupState {
                 isOwnReplacement ? sequence : groupConfig.getReplacementSequence())
             .build());
     recordPin(epoch);
+    if (authorizer.getAppliedLog().getProtocolVersion().replicatesConsumerRoles()) {
+      retention.updateShardHold(authorizer.hasLedgerShard());
+      sharedConsumers.updateHolds(change);
+    }
   }
 
   /** A new shard has acknowledged nothing, so it takes over the hold. */
@@ -307,6 +311,13 @@ public final class GroupState {
     boolean isConsumer = change.getEntry().getGroupsList().contains(group);
     if (wasConsumer != isConsumer && rules.hasConsumerFailover()) {
       sharedConsumers.recordMembership(member.index(), isConsumer);
+    } else if (isConsumer
+        && rules.replicatesConsumerRoles()
+        && authorizer.listApplications().contains(member.index())
+            != (change.getEntry().getPort() == 0)) {
+      // In its new role, it is a new consumer.
+      sharedConsumers.recordMembership(member.index(), /* isAdded= */ false);
+      sharedConsumers.recordMembership(member.index(), /* isAdded= */ true);
     }
     if (wasConsumer && !isConsumer && change.getHoldsUndeliveredBlocks()) {
       retention.startShardHold(member.index());

@@ -10,19 +10,24 @@ import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
-import dev.fenceline.protocol.wire.ConsumerJoin;
+import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailoverAction;
 import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.FailoverRow;
 import dev.fenceline.protocol.wire.FailoverState;
+import dev.fenceline.protocol.wire.FailoverStateOrBuilder;
 import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.JournalOutages;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.OutageList;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Result;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -32,30 +37,47 @@ import java.util.TreeMap;
 public final class SharedConsumers {
   private final GroupState group;
   private final Map<Integer, FailoverState> states = new TreeMap<>();
-  private final Map<Integer, ConsumerJoin> joins = new TreeMap<>();
-  private FailoverState restoredOutages = FailoverState.getDefaultInstance();
+  private final Applications applications;
+  private final RestoreHolds holds;
+  private FailoverState restoredOutages;
   private boolean isRowChanged;
 
   SharedConsumers(GroupState group, StateReader reader) {
     this.group = group;
     byte[] row = reader.get(KeySpace.FAILOVER.createKey(0));
-    if (row != null) {
-      FailoverRow stored = KeySpace.parseRow(FailoverRow.parser(), row);
-      stored.getStatesList().forEach(state -> states.put(state.getSharedConsumer(), state));
-      stored.getJoinsList().forEach(join -> joins.put(join.getConsumer(), join));
-      restoredOutages = stored.getRestoredOutages();
-    }
+    FailoverRow stored =
+        row == null
+            ? FailoverRow.getDefaultInstance()
+            : KeySpace.parseRow(FailoverRow.parser(), row);
+    stored.getStatesList().forEach(state -> states.put(state.getSharedConsumer(), state));
+    applications = new Applications(group, stored);
+    holds = new RestoreHolds(group, stored);
+    restoredOutages = stored.getRestoredOutages();
   }
 
   /** Returns the serialized result. */
   public ByteString executeUpdate(Principal sender, FailoverUpdate update, ByteString batchDigest)
       throws RefusalException {
     checkUpdate(sender, update);
-    FailoverState.Builder state = loadState(update.getSharedConsumer());
+    boolean isScoped = hasScope(update);
+    FailoverState.Builder state =
+        isScoped
+            ? loadScopedState(sender.index(), update)
+            : loadState(update.getSharedConsumer(), update.getSharedConsumer());
     restartIfAbandoned(sender, state);
     boolean isSameHistory = update.getRestartEpoch() == state.getRestartEpoch();
     if (isSameHistory && update.getRevision() == state.getRevision()) {
       applyAction(sender, update, state);
+    }
+    FailoverResult.Builder reply = FailoverResult.newBuilder();
+    if (isScoped) {
+      if (state.getScope() == CommandScope.SCOPE_UNDECLARED) {
+        state.setScope(update.getScope()).setRevision(state.getRevision() + 1);
+      } else if (isActive(sender, update, state)) {
+        state.setScope(update.getScope());
+      }
+      applications.recordInstance(sender.index(), state.getSharedConsumer());
+      holds.findUnreconciledGroup().ifPresent(reply::setUnreconciledGroup);
     }
     boolean replacesOutages =
         isSameHistory
@@ -66,7 +88,7 @@ public final class SharedConsumers {
       state.setOutages(update.getOutages().toBuilder().setSequence(group.sequence));
     }
     update.getReportsList().forEach(report -> group.commandReports.addReport(sender, report));
-    states.put(state.getSharedConsumer(), state.build());
+    putState(state);
     isRowChanged = true;
 
     boolean listsOutages = replacesOutages || update.getAction() == FailoverAction.FAILOVER_READ;
@@ -76,7 +98,7 @@ public final class SharedConsumers {
     ByteString result =
         Result.newBuilder()
             .setFailover(
-                FailoverResult.newBuilder()
+                reply
                     .setBatchDigest(batchDigest)
                     .setState(state)
                     .setListsOutages(listsOutages)
@@ -118,44 +140,91 @@ public final class SharedConsumers {
    * Creates a shared consumer of the lost history if the backup lacks it. No instance is active.
    */
   public void reinstateConsumer(FailoverState lost) {
-    FailoverState.Builder state = loadState(lost.getSharedConsumer());
+    FailoverState.Builder state = loadState(lost.getSharedConsumer(), lost.getSharedConsumer());
     if (lost.getEpoch() > state.getEpoch()) {
       state.setEpoch(lost.getEpoch()).setActiveConsumer(lost.getActiveConsumer());
     }
-    states.put(state.getSharedConsumer(), state.build());
+    putState(state);
     isRowChanged = true;
   }
 
   /** Records that the current block adds {@code consumer} to the group, or removes it. */
   void recordMembership(int consumer, boolean isAdded) {
     if (isAdded) {
-      joins.put(
-          consumer,
-          ConsumerJoin.newBuilder()
-              .setConsumer(consumer)
-              .setPrecedingSequence(group.sequence - 1)
-              .build());
+      applications.recordJoin(consumer);
     } else {
-      joins.remove(consumer);
+      applications.recordRemoval(consumer);
     }
     isRowChanged = true;
   }
 
-  /** Lists the shared consumers of applications, unless the group has lost their members. */
+  /** Starts or ends the holds of restores, once the group has applied {@code change}. */
+  void updateHolds(MembershipChange change) {
+    for (AcceptedRestore restore : change.getRecovery().getRestoresList()) {
+      if (applications.hasEverExisted() && holds.addRestore(restore)) {
+        listApplications()
+            .forEach(
+                state ->
+                    putState(
+                        state.toBuilder().setRevision(state.getRevision() + 1).clearInstanceId()));
+        isRowChanged = true;
+      }
+    }
+    if (change.hasCommandReconciliation()) {
+      holds.addReconciliation(change.getCommandReconciliation());
+      isRowChanged = true;
+    }
+  }
+
+  /** Returns the application's shared consumer with the lowest finished cursor. */
+  public Optional<FailoverState> findSlowestApplication() {
+    return listApplications().stream()
+        .min(Comparator.comparingLong(FailoverState::getFinishedCursor));
+  }
+
+  /**
+   * Lists the shared consumers of applications. Rules version 4 omits those whose own index and
+   * last active instance have left the group.
+   */
   List<FailoverState> listApplications() {
     return states.values().stream()
         .filter(state -> state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER)
         .filter(
             state ->
-                isConsumer(state.getSharedConsumer())
+                group.rules.replicatesConsumerRoles()
+                    || isConsumer(state.getSharedConsumer())
                     || (state.getEpoch() > 0 && isConsumer(state.getActiveConsumer())))
         .toList();
   }
 
+  /** Returns whether a lookup must consider that an application runs the group's commands. */
+  boolean mayHaveExecutor() {
+    return !listApplications().isEmpty()
+        || (group.rules.replicatesConsumerRoles() && applications.hasEverExisted());
+  }
+
+  /** Returns the last block in which no executor will start a command, not even a future one. */
+  long findPassedSequence() {
+    long finishedSequence =
+        findSlowestApplication()
+            .map(state -> CommandCursors.getCoveredSequence(state.getFinishedCursor()))
+            .orElse(Long.MAX_VALUE);
+    // Beside SCOPE_ALL, a later executor continues at the finished cursor too.
+    return !group.rules.replicatesConsumerRoles()
+            || findApplication(CommandScope.SCOPE_ALL).isPresent()
+        ? finishedSequence
+        : Math.min(finishedSequence, applications.findPassedSequence());
+  }
+
+  boolean isSkipped(long sequence) {
+    return applications.isSkipped(sequence);
+  }
+
   void captureChanges(Checkpoint checkpoint) {
     if (isRowChanged) {
-      FailoverRow.Builder stored =
-          FailoverRow.newBuilder().addAllStates(states.values()).addAllJoins(joins.values());
+      FailoverRow.Builder stored = FailoverRow.newBuilder().addAllStates(states.values());
+      applications.captureState(stored);
+      holds.captureState(stored);
       if (restoredOutages.getRestartEpoch() > 0) {
         stored.setRestoredOutages(restoredOutages);
       }
@@ -170,14 +239,42 @@ public final class SharedConsumers {
         group.authorizer.isConsumer(sender), sender, ReasonCode.ACTION_ACKNOWLEDGE);
     group.budget.checkRoom(sender);
     int shared = update.getSharedConsumer();
-    if (shared != CommandCursors.LEDGER_CONSUMER
+    if (group.rules.replicatesConsumerRoles()) {
+      checkRole(sender, update);
+    } else if (shared != CommandCursors.LEDGER_CONSUMER
         && !states.containsKey(shared)
         && !isConsumer(shared)) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT, ReasonCode.SHARED_CONSUMER_UNKNOWN, shared, group.group);
+      throw createUnknownRefusal(shared);
     }
     checkOutageSize(update.getOutages());
     CommandReports.checkReports(update.getReportsList());
+  }
+
+  private void checkRole(Principal sender, FailoverUpdate update) throws RefusalException {
+    boolean isApplication = applications.containsConsumer(sender.index());
+    if (update.getSharedConsumer() == CommandCursors.LEDGER_CONSUMER) {
+      Authorizer.checkRole(!isApplication, sender, ReasonCode.ACTION_UPDATE_LEDGER);
+      Authorizer.checkRole(update.getReportsCount() == 0, sender, ReasonCode.ACTION_RUN_COMMANDS);
+      return;
+    }
+    Authorizer.checkRole(isApplication, sender, ReasonCode.ACTION_RUN_COMMANDS);
+    Authorizer.checkRole(!update.hasOutages(), sender, ReasonCode.ACTION_UPDATE_LEDGER);
+    if (update.getScope() != CommandScope.SCOPE_ALL
+        && update.getScope() != CommandScope.SCOPE_FILTERED) {
+      // The sender repeats the update once it has learned of the switch.
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE, ReasonCode.COMMAND_SCOPE_MISSING, group.group);
+    }
+  }
+
+  private boolean hasScope(FailoverUpdate update) {
+    return group.rules.replicatesConsumerRoles()
+        && update.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER;
+  }
+
+  private RefusalException createUnknownRefusal(int shared) {
+    return new RefusalException(
+        ErrorCode.INVALID_ARGUMENT, ReasonCode.SHARED_CONSUMER_UNKNOWN, shared, group.group);
   }
 
   private static void checkOutageSize(OutageList outages) throws RefusalException {
@@ -195,8 +292,85 @@ public final class SharedConsumers {
     return group.authorizer.listConsumers().contains(index);
   }
 
-  /** Creates the state if there is none, and ends the epoch of a history that a restore has cut. */
-  private FailoverState.Builder loadState(int shared) {
+  private void putState(FailoverState.Builder state) {
+    states.put(state.getSharedConsumer(), state.build());
+  }
+
+  private Optional<FailoverState> findApplication(CommandScope scope) {
+    return listApplications().stream().filter(state -> state.getScope() == scope).findFirst();
+  }
+
+  /** Selects the state so that no two shared consumers run a command, unless filters overlap. */
+  private FailoverState.Builder loadScopedState(int sender, FailoverUpdate update)
+      throws RefusalException {
+    int shared = update.getSharedConsumer();
+    boolean isFiltered = update.getScope() == CommandScope.SCOPE_FILTERED;
+    for (FailoverState other : listApplications()) {
+      int index = other.getSharedConsumer();
+      boolean overlaps =
+          isFiltered
+              ? other.getScope() == CommandScope.SCOPE_ALL
+              : other.getScope() == CommandScope.SCOPE_FILTERED
+                  && applications.hasInstanceBesides(index, sender);
+      if (overlaps && index != shared) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT,
+            isFiltered
+                ? ReasonCode.UNFILTERED_EXECUTOR_EXISTS
+                : ReasonCode.FILTERED_EXECUTOR_EXISTS,
+            index,
+            group.group);
+      }
+    }
+    if (!isFiltered && !listApplications().isEmpty()) {
+      return mergeApplications();
+    }
+    boolean isMember = applications.containsConsumer(shared);
+    if (isFiltered
+        && !isMember
+        && !states.containsKey(shared)
+        && !group.authorizer.getAppliedLog().hasChangeOf(Principal.ofConsumer(shared))) {
+      // A state is permanent, so a typing error must not create one.
+      throw createUnknownRefusal(shared);
+    }
+    return loadState(shared, isMember ? shared : sender);
+  }
+
+  /**
+   * Leaves one state, with the highest epoch and cursors. Rules version 4, or filters that are no
+   * longer used, can have left several.
+   */
+  private FailoverState.Builder mergeApplications() {
+    List<FailoverState.Builder> merged =
+        listApplications().stream()
+            .map(state -> loadState(state.getSharedConsumer(), state.getSharedConsumer()))
+            .toList();
+    FailoverState.Builder state = merged.getFirst();
+    for (FailoverState.Builder other : merged.subList(1, merged.size())) {
+      long finishedCursor = Math.max(state.getFinishedCursor(), other.getFinishedCursor());
+      applications.recordSkippedBlocks(
+          CommandCursors.getCoveredSequence(
+              Math.min(state.getFinishedCursor(), other.getFinishedCursor())),
+          CommandCursors.getCoveredSequence(finishedCursor) + 1);
+      state
+          .setEpoch(Math.max(state.getEpoch(), other.getEpoch()))
+          .setRevision(Math.max(state.getRevision(), other.getRevision()) + 1)
+          .setClaimedCursor(Math.max(state.getClaimedCursor(), other.getClaimedCursor()))
+          .setFinishedCursor(finishedCursor)
+          .clearInstanceId()
+          .clearReturnedCursors()
+          .clearScope();
+      states.remove(other.getSharedConsumer());
+    }
+    return state;
+  }
+
+  /**
+   * Creates the state if there is none, and ends the epoch of a history that a restore has cut.
+   *
+   * @param firstConsumer the consumer at whose position a new state starts
+   */
+  private FailoverState.Builder loadState(int shared, int firstConsumer) {
     FailoverState stored = states.get(shared);
     long restartEpoch = group.restores.getRestartEpoch();
     if (stored != null && stored.getRestartEpoch() == restartEpoch) {
@@ -216,26 +390,24 @@ public final class SharedConsumers {
         state.setOutages(restoredOutages.getOutages());
       }
     } else if (stored == null) {
-      long cursor = CommandCursors.createBlockEnd(findStartSequence(shared));
+      long cursor = skipToStart(firstConsumer);
       state.setClaimedCursor(cursor).setFinishedCursor(cursor);
     }
     return state;
   }
 
   /**
-   * Returns the block after which the commands of {@code consumer} begin. Another consumer may have
-   * run those from before it joined the group.
+   * Returns the cursor at which an executor with the position of {@code consumer} starts. Lookups
+   * have answered for the passed blocks, and the others up to the cursor become unknown.
    */
-  private long findStartSequence(int consumer) {
-    long sequence =
-        Math.max(group.retention.getAcknowledgedSequence(consumer), getJoinSequence(consumer));
-    // Pruning waits for a member, so this one has joined at an unrecorded block, or not yet.
-    return sequence < group.retention.getPrunedSequence() ? group.sequence - 1 : sequence;
-  }
-
-  /** Returns the last block before {@code consumer} joined the group, or 0 without a record. */
-  private long getJoinSequence(int consumer) {
-    return joins.getOrDefault(consumer, ConsumerJoin.getDefaultInstance()).getPrecedingSequence();
+  private long skipToStart(int consumer) {
+    long sequence = applications.findStartSequence(consumer);
+    if (group.rules.replicatesConsumerRoles()) {
+      long passedSequence = Math.min(findPassedSequence(), group.sequence - 1);
+      sequence = Math.max(sequence, passedSequence);
+      applications.recordSkippedBlocks(passedSequence, sequence);
+    }
+    return CommandCursors.createBlockEnd(sequence);
   }
 
   /**
@@ -244,13 +416,18 @@ public final class SharedConsumers {
    */
   private void restartIfAbandoned(Principal sender, FailoverState.Builder state) {
     long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
+    boolean isNewInstance =
+        group.rules.replicatesConsumerRoles()
+            ? !applications.isInstance(sender.index(), state.getSharedConsumer())
+            : finishedSequence < applications.getJoinSequence(sender.index());
     if (state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER
         && finishedSequence < group.retention.getPrunedSequence()
-        && finishedSequence < getJoinSequence(sender.index())) {
-      long cursor = CommandCursors.createBlockEnd(findStartSequence(sender.index()));
+        && isNewInstance) {
+      long cursor = skipToStart(sender.index());
       state
           .setRevision(state.getRevision() + 1)
           .clearInstanceId()
+          .clearReturnedCursors()
           .setClaimedCursor(Math.max(cursor, state.getClaimedCursor()))
           .setFinishedCursor(cursor);
     }
@@ -266,13 +443,9 @@ public final class SharedConsumers {
 
   private void applyTakeover(Principal sender, FailoverUpdate update, FailoverState.Builder state) {
     // A shard bounds the commands of a lost history by itself.
-    if (state.getRestartEpoch() > 0
-        && state.getMaxRestoredTimestamp() == 0
-        && state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER) {
-      state.setMaxRestoredTimestamp(getMaxRestoredTimestamp());
-      if (state.getMaxRestoredTimestamp() == 0) {
-        return;
-      }
+    if (state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER
+        && !tryBoundRestoredCommands(state)) {
+      return;
     }
     state
         .setRevision(state.getRevision() + 1)
@@ -282,16 +455,37 @@ public final class SharedConsumers {
         .setInheritedCursor(state.getClaimedCursor());
   }
 
+  /** Returns false while it is open which commands a lost history may have started. */
+  private boolean tryBoundRestoredCommands(FailoverState.Builder state) {
+    if (holds.findUnreconciledGroup().isPresent()) {
+      return false;
+    }
+    if (state.getRestartEpoch() > 0 && state.getMaxRestoredTimestamp() == 0) {
+      state.setMaxRestoredTimestamp(getMaxRestoredTimestamp());
+      if (state.getMaxRestoredTimestamp() == 0) {
+        return false;
+      }
+    }
+    state.setMaxRestoredTimestamp(
+        Math.max(state.getMaxRestoredTimestamp(), holds.getReconciledTimestamp()));
+    return true;
+  }
+
   /** Returns 0 without a restore, and while a reservation of the backup is unsettled. */
   long getMaxRestoredTimestamp() {
     return group.restores.getMaxRestoredTimestamp(
         group.reservations, /* allowsProvisionalBound= */ false);
   }
 
+  private static boolean isActive(
+      Principal sender, FailoverUpdate update, FailoverStateOrBuilder state) {
+    return state.getInstanceId() != 0
+        && state.getInstanceId() == update.getInstanceId()
+        && state.getActiveConsumer() == sender.index();
+  }
+
   private void applyAdvance(Principal sender, FailoverUpdate update, FailoverState.Builder state) {
-    if (state.getInstanceId() == 0
-        || state.getInstanceId() != update.getInstanceId()
-        || state.getActiveConsumer() != sender.index()) {
+    if (!isActive(sender, update, state)) {
       return;
     }
     long lastCursor = CommandCursors.createBlockEnd(group.sequence - 1);
@@ -301,6 +495,12 @@ public final class SharedConsumers {
         .setClaimedCursor(claimed)
         .setFinishedCursor(
             Math.clamp(update.getFinishedCursor(), state.getFinishedCursor(), claimed));
+    if (hasScope(update)) {
+      state.clearReturnedCursors();
+      update.getReturnedCursorsList().stream()
+          .filter(cursor -> cursor > state.getFinishedCursor() && cursor <= claimed)
+          .forEach(state::addReturnedCursors);
+    }
     if (update.getAction() == FailoverAction.FAILOVER_RELEASE) {
       state.clearInstanceId();
     }

@@ -320,6 +320,15 @@ public final class Retention {
     shardHold = null;
   }
 
+  /** From rules version 5, a hold lasts exactly until the group has a shard again. */
+  public void updateShardHold(boolean hasShard) {
+    if (hasShard) {
+      endShardHold();
+    } else if (shardHold != null && getHeldSequence() != Long.MAX_VALUE) {
+      shardHold = shardHold.toBuilder().setEndMs(Long.MAX_VALUE).build();
+    }
+  }
+
   public long getHeldSequence() {
     return shardHold != null && getRetentionTimeMs() < shardHold.getEndMs()
         ? shardHold.getAcknowledgedSequence()

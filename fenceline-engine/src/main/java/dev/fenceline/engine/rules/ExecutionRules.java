@@ -350,6 +350,15 @@ public final class ExecutionRules {
     return version.isAtLeast(V4);
   }
 
+  /** The state tells shards from applications, and their shared consumers outlive the members. */
+  public boolean replicatesConsumerRoles() {
+    return version.isAtLeast(RulesVersion.V5);
+  }
+
+  public boolean sealsAfterFinishedCommands() {
+    return version.isAtLeast(RulesVersion.V5);
+  }
+
   public boolean declaresVotedAttempts() {
     return version.isAtLeast(V4);
   }

@@ -8,6 +8,7 @@ import dev.fenceline.engine.group.GroupState;
 import dev.fenceline.engine.resource.Commit;
 import dev.fenceline.engine.resource.ReservedAttempt;
 import dev.fenceline.engine.resource.ResourceBacklog;
+import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
@@ -18,6 +19,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ZoneCursor;
@@ -69,6 +71,12 @@ public final class ZoneMoveRequests {
                 status
                     .setAcknowledgedSequence(slowest.getAcknowledgedSequence())
                     .setSlowestConsumer(slowest.getConsumer()));
+    findSlowestExecutor()
+        .ifPresent(
+            slowest ->
+                status
+                    .setFinishedSequence(getFinishedSequence(slowest))
+                    .setSlowestSharedConsumer(slowest.getSharedConsumer()));
     return Result.newBuilder().setZoneMove(status).build().toByteString();
   }
 
@@ -176,7 +184,20 @@ public final class ZoneMoveRequests {
         && state.retention.getHeldSequence() >= row.getLastChangeSequence()
         && findSlowestConsumer().stream()
             .allMatch(slowest -> slowest.getAcknowledgedSequence() >= row.getLastChangeSequence())
+        && findSlowestExecutor().stream()
+            .allMatch(slowest -> getFinishedSequence(slowest) >= row.getLastChangeSequence())
         && describeUnsettled(ZoneMoveStatus.newBuilder()).getUnsettledCount() == 0;
+  }
+
+  /** A shared consumer outlives its instances, so their acknowledgements do not speak for it. */
+  private Optional<FailoverState> findSlowestExecutor() {
+    return state.rules.sealsAfterFinishedCommands()
+        ? state.sharedConsumers.findSlowestApplication()
+        : Optional.empty();
+  }
+
+  private static long getFinishedSequence(FailoverState executor) {
+    return CommandCursors.getCoveredSequence(executor.getFinishedCursor());
   }
 
   private void sealZone(ZoneMove move) {

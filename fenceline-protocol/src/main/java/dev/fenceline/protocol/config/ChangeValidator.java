@@ -59,6 +59,7 @@ final class ChangeValidator {
       case RESTORE_START -> checkGroup(change.getRestoreStart().getGroup());
       case RESTORE_RESUMPTION -> checkGroup(change.getRestoreResumption().getRestore().getGroup());
       case ZONE_MOVE_START -> checkZoneMove(change.getZoneMoveStart());
+      case COMMAND_RECONCILIATION -> checkGroup(change.getCommandReconciliation().getGroup());
       case VERSION, ZONE_MOVE_END -> {}
       case GROUP_ADDITION -> checkGroupAddition(change.getGroupAddition());
       case GROUP_ACTIVATION -> checkGroupActivation(change.getGroupActivation());

@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
  * Blocks execute under that part, so an edit of the file never changes the results of a block.
  */
 public final class GroupConfigs {
+  /** Marks a ledger shard in a configuration without addresses. */
+  private static final int PLACEHOLDER_PORT = 1;
+
   private GroupConfigs() {}
 
   /** Returns the same value for any order of the file's entries. */
@@ -48,6 +51,10 @@ public final class GroupConfigs {
     if (file.getProtocolVersion().isRecorded()) {
       config.setProtocolVersion(file.getProtocolVersion().getNumber());
     }
+    if (file.getProtocolVersion().replicatesConsumerRoles()) {
+      ConsumerRoles.setRoles(
+          config, file.listLedgerShards().stream().map(Principal::index).toList());
+    }
     return config.setGeneration(file.getGeneration()).build();
   }
 
@@ -62,7 +69,11 @@ public final class GroupConfigs {
       ClusterConfig file, int group, GroupConfig applied, SignedChange change) {
     ClusterConfig changed =
         MembershipChanges.applyChanges(applyConfig(file, group, applied), List.of(change));
-    return createConfig(changed, group).toBuilder()
+    GroupConfig.Builder config = createConfig(changed, group).toBuilder();
+    if (changed.getProtocolVersion().replicatesConsumerRoles()) {
+      ConsumerRoles.inheritRoles(config, group, applied, changed.log());
+    }
+    return config
         .addAllChanges(applied.getChangesList())
         .addChanges(change)
         .setPin(applied.getPin())
@@ -170,11 +181,12 @@ public final class GroupConfigs {
       BitSet.valueOf(grants.getTerminalBits().toByteArray()).stream()
           .forEach(index -> granted.add(applied.getTerminals(index)));
       Principal coordinator = Principal.ofCoordinator(grants.getCoordinator());
-      members.put(coordinator, createMember(ByteString.EMPTY, granted, List.of()));
+      members.put(coordinator, createMember(ByteString.EMPTY, 0, granted, List.of()));
     }
     for (int index : applied.getConsumersList()) {
       Principal consumer = Principal.ofConsumer(index);
-      members.put(consumer, createMember(ByteString.EMPTY, Set.of(), List.of(group)));
+      int port = applied.getLedgerShardsList().contains(index) ? PLACEHOLDER_PORT : 0;
+      members.put(consumer, createMember(ByteString.EMPTY, port, Set.of(), List.of(group)));
     }
     return new ClusterConfig(
         file.clusterId(),
@@ -192,14 +204,14 @@ public final class GroupConfigs {
     Map<Principal, ClusterConfig.Member> replicas = new HashMap<>();
     for (Principal replica : file.getPrincipals(Principal.Role.REPLICA)) {
       ByteString key = earlierKeys.getOrDefault(replica, file.getPublicKey(replica));
-      replicas.put(replica, createMember(key, Set.of(), List.of()));
+      replicas.put(replica, createMember(key, 0, Set.of(), List.of()));
     }
     return replicas;
   }
 
   private static ClusterConfig.Member createMember(
-      ByteString key, Set<String> terminals, List<Integer> groups) {
-    return new ClusterConfig.Member(key, "", 0, 0, terminals, groups);
+      ByteString key, int port, Set<String> terminals, List<Integer> groups) {
+    return new ClusterConfig.Member(key, "", port, 0, terminals, groups);
   }
 
   private static Map<String, String> collectFixedEntries(ClusterConfig file) {

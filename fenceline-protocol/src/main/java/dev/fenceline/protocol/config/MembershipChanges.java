@@ -73,9 +73,18 @@ public final class MembershipChanges {
         .setVersion(VersionChange.newBuilder().setProtocolVersion(version.getNumber()));
   }
 
-  /** Signs {@code change} as the next one of {@code config}. */
+  /**
+   * Signs {@code change} as the next one of {@code config}. It first sets the fields that depend on
+   * that: the generation, the parent, and the ledger shards of the switch to version 5.
+   */
   public static SignedChange signChange(
       ClusterConfig config, Keyring operator, MembershipChange.Builder change) {
+    if (change.getVersion().getProtocolVersion() == ProtocolVersion.V5.getNumber()) {
+      change
+          .getVersionBuilder()
+          .clearLedgerShards()
+          .addAllLedgerShards(config.listLedgerShards().stream().map(Principal::index).toList());
+    }
     ByteString bytes =
         change
             .setGeneration(config.getGeneration() + 1)
@@ -166,6 +175,11 @@ public final class MembershipChanges {
                   change.getZoneMoveEnd().getMoveId());
       case GROUP_ADDITION -> "add group " + change.getGroupAddition().getGroup();
       case GROUP_ACTIVATION -> "activate group " + change.getGroupActivation().getGroup();
+      case COMMAND_RECONCILIATION ->
+          "confirm the reconciliation of the commands of group %d after its restore in epoch %d"
+              .formatted(
+                  change.getCommandReconciliation().getGroup(),
+                  change.getCommandReconciliation().getRestartEpoch());
       case KIND_NOT_SET -> "unknown";
     };
   }

@@ -7,6 +7,7 @@ import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.CommandReconciliation;
 import dev.fenceline.protocol.wire.GroupActivation;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MembershipChange;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's changes to a cluster, in order, and the keys that they retire. Immutable. */
@@ -126,6 +128,29 @@ public final class MembershipLog {
 
   public @Nullable SignedChange findChange(int generation) {
     return generation < 1 || generation > changes.size() ? null : changes.get(generation - 1);
+  }
+
+  /** Returns whether a change has added, edited or removed {@code member}. */
+  public boolean hasChangeOf(Principal member) {
+    return streamChanges()
+        .anyMatch(
+            change ->
+                change.hasMember()
+                    && Principal.decode(change.getMember().getPrincipal()).equals(member));
+  }
+
+  /** Returns the last restart epoch of {@code group} whose commands are reconciled, or 0. */
+  public long getReconciledRestartEpoch(int group) {
+    return streamChanges()
+        .map(MembershipChange::getCommandReconciliation)
+        .filter(reconciliation -> reconciliation.getGroup() == group)
+        .mapToLong(CommandReconciliation::getRestartEpoch)
+        .max()
+        .orElse(0);
+  }
+
+  Stream<MembershipChange> streamChanges() {
+    return changes.stream().map(MembershipLog::parseChange);
   }
 
   public boolean isRetired(ByteString publicKey) {

@@ -129,6 +129,11 @@ public record ClusterPlan(
     for (int index = 0; index < consumerCount; index++) {
       addMember(members, Principal.ofConsumer(index), Set.of(), groups);
     }
+    if (consumerCount > 1) {
+      // The others are executors, which would skip the commands that an application has passed.
+      members.computeIfPresent(
+          Principal.ofConsumer(0), (_, shard) -> shard.withAddress("simulated", 1, 0));
+    }
     addMember(members, Principal.OPERATOR, Set.of(), List.of());
     settings.forEach(Setting::checkValue);
     return new ClusterConfig(

@@ -2,7 +2,6 @@ package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.client.delivery.ClaimedCommand;
 import dev.fenceline.client.delivery.CommandResult;
-import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.ExecutorEndpoint;
@@ -10,7 +9,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
-import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +24,6 @@ final class ExecutorNode extends Node {
   private final ExecutorOptions options;
   private final Equipment equipment;
   private @Nullable ExecutorEndpoint executor;
-
-  /** The blocks that restores had removed at the last start, which this process cannot receive. */
-  private int removedBlockCount;
 
   ExecutorNode(
       SimulatedCluster cluster, Principal principal, ExecutorOptions options, Equipment equipment) {
@@ -48,8 +43,6 @@ final class ExecutorNode extends Node {
 
   @Override
   Endpoint createEndpoint(Environment environment) {
-    removedBlockCount =
-        cluster.getMonitor().findRestoreOracle().map(RestoreOracle::getRemovedBlockCount).orElse(0);
     Scheduler scheduler = environment.scheduler();
     var consumer =
         new ConsumerEndpoint(
@@ -71,37 +64,10 @@ final class ExecutorNode extends Node {
     return consumer.getStreams();
   }
 
-  /** Only the loss of a command may end an executor. The operator then restarts it. */
+  /** No fault may end an executor, not even a restore. */
   private void onFailure(Throwable failure) {
-    if (failure.getCause() instanceof DeliveryException cause && reportsLostCommand(cause)) {
-      ExecutorEndpoint failed = getExecutor();
-      cluster.getQueue().schedule(0, () -> restartIfCurrent(failed));
-    } else {
-      cluster
-          .getMonitor()
-          .getViolations()
-          .report(
-              Violations.Invariant.COMMAND_FAILOVER,
-              "the executor of " + getPrincipal() + " failed: " + failure);
-    }
-  }
-
-  /** The cause of such a failure has the position in the group whose restore lost the command. */
-  private boolean reportsLostCommand(DeliveryException failure) {
-    RestoreOracle oracle = cluster.getMonitor().findRestoreOracle().orElse(null);
-    return oracle != null
-        && failure.getCode() == DeliveryException.Code.COMMITS_LOST
-        && failure.getCause() instanceof DeliveryException cause
-        && cause
-            .getResumePosition()
-            .filter(position -> oracle.hasDroppedCommand(position.getGroup(), removedBlockCount))
-            .isPresent();
-  }
-
-  private void restartIfCurrent(ExecutorEndpoint failed) {
-    if (isRunning() && failed.equals(executor)) {
-      kill();
-      start();
-    }
+    cluster.reportViolation(
+        Violations.Invariant.COMMAND_FAILOVER,
+        "the executor of " + getPrincipal() + " failed: " + failure);
   }
 }

@@ -89,7 +89,8 @@ final class RestoreSimulation {
     executors =
         executorCount == 0
             ? null
-            : new ExecutorWorkload(cluster, new RandomSampler(random.split()), this::countEvent);
+            : new ExecutorWorkload(
+                cluster, new RandomSampler(random.split()), oracle::getChain, this::countEvent);
   }
 
   SimulatedCluster getCluster() {
@@ -128,6 +129,15 @@ final class RestoreSimulation {
       }
       recoverGroups(directory);
       hasRestored = true;
+      if (executors != null) {
+        // The planners retry the lost decisions while the operator reconciles the equipment.
+        runUnderLoad(
+            () -> {
+              cluster.runFor(Duration.ofSeconds(2));
+              return true;
+            });
+        executors.reconcileCommands();
+      }
       if (sampler.drawPercent(50)) {
         checkSettledState();
       }
@@ -142,7 +152,7 @@ final class RestoreSimulation {
       checkResources();
     }
     if (executors != null) {
-      executors.checkFinalState(oracle::getChain);
+      executors.checkFinalState();
     }
   }
 

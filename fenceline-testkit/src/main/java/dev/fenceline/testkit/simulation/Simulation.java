@@ -94,6 +94,7 @@ public final class Simulation {
             : new ExecutorWorkload(
                 cluster,
                 new RandomSampler(random.split()),
+                cluster.getMonitor().getState()::getChain,
                 name -> executorCounts.merge(name, 1L, Long::sum));
   }
 
@@ -217,7 +218,7 @@ public final class Simulation {
       replanning.checkFinalState();
     }
     if (executors != null) {
-      executors.checkFinalState(cluster.getMonitor().getState()::getChain);
+      executors.checkFinalState();
     }
     CompletableFuture<ResourceState> read = workload.startFinalRead();
     cluster.runUntil(

@@ -15,6 +15,7 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommandReport;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.testkit.byzantine.Behavior;
 import dev.fenceline.testkit.byzantine.FaultyBehavior;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two instances of a shared consumer, and equipment whose commands a test completes. */
 final class ConsumerFailoverScenarioTest {
@@ -146,10 +148,17 @@ final class ConsumerFailoverScenarioTest {
     assertThat(started).map(ClaimedCommand::id).doesNotHaveDuplicates();
   }
 
-  @Test
-  void startsInAGroupThatIsAddedLater() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsInAGroupThatIsAddedLater(boolean isFirstRevoked) {
     startInstances(ClusterPlan.createDefault(1));
-    scenario.awaitResult(new MembershipOperator(cluster).addGroup());
+    var operator = new MembershipOperator(cluster);
+    if (isFirstRevoked) {
+      first.kill();
+      operator.submitChange(
+          MembershipChanges.createMemberChange(cluster.getConfig(), first.getPrincipal(), null));
+    }
+    scenario.awaitResult(operator.addGroup());
 
     cluster.runUntil(
         Scenario.TIMEOUT,
@@ -188,6 +197,7 @@ final class ConsumerFailoverScenarioTest {
     do {
       backups.startAcceptance();
     } while (!operator.acceptRestores(directory, Set.of(0)));
+    reconcileCommands(membership);
 
     ExecutorOptions options = OPTIONS.withMaxClaimedCommands(256);
     new ExecutorNode(cluster, Principal.ofConsumer(1), options, this::startCommand).start();
@@ -201,8 +211,8 @@ final class ConsumerFailoverScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true"})
-  void stopsAfterARestoreOnlyIfItHasLostACommand(
-      boolean isCommandAfterBackup, boolean isRecordLost, @TempDir Path directory) {
+  void runsNoRetryOfALostCommandBeforeTheReconciliation(
+      boolean isRestarted, boolean isRecordLost, @TempDir Path directory) {
     createInstances(ClusterPlan.createDefault(1));
     var oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
     cluster.getMonitor().setRestoreOracle(oracle);
@@ -214,33 +224,45 @@ final class ConsumerFailoverScenarioTest {
     RestoreSimulation.declareLedgerShard(cluster, membership);
     List<ExecutorNode> nodes = List.of(first, second);
     nodes.forEach(Node::start);
-    List<CompletableFuture<Void>> terminations =
-        nodes.stream().map(node -> node.getExecutor().getTermination()).toList();
     commitCommand("kept");
     backups.createBackup();
     if (isRecordLost) {
       operator.loseExternalService();
     }
-    if (isCommandAfterBackup) {
-      commitCommand("lost");
-    }
+    commitCommand("lost");
     backups.restartFromLastBackup();
     assertThat(CommandOracle.listCommands(0, oracle.getChain(0))).hasSize(1);
     do {
       backups.startAcceptance();
     } while (!operator.acceptRestores(directory, Set.of(0)));
 
+    if (isRestarted) {
+      nodes.forEach(Node::kill);
+      nodes.forEach(Node::start);
+    }
     cluster.runFor(Duration.ofSeconds(10));
+    Branch retry = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", "lost"));
+    scenario.awaitResult(
+        cluster.getCoordinator(0).getClient().commit(Scenario.createId("lost"), List.of(retry)));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(first.getExecutor().getStatus(0).stallCause().orElseThrow())
+        .contains("--group 0 --commands-reconciled");
+
+    reconcileCommands(membership);
     commitCommand("new");
 
-    for (CompletableFuture<Void> termination : terminations) {
-      if (isCommandAfterBackup && isRecordLost) {
-        assertThat(termination).isCompletedExceptionally();
-        assertThat(termination.exceptionNow()).hasMessageStartingWith("COMMITS_LOST");
-      } else {
-        assertThat(termination).isNotDone();
-      }
-    }
+    assertThat(started).map(ClaimedCommand::text).containsExactly("kept", "lost", "new");
+    assertThat(readReport(CommandOracle.listCommands(0, oracle.getChain(0)).get(1)).getState())
+        .isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
+  private void reconcileCommands(MembershipOperator membership) {
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change
+        .getCommandReconciliationBuilder()
+        .setRestartEpoch(cluster.getMembership().getConfig().log().getRestartEpoch(0));
+    membership.submitChange(change);
+    cluster.runFor(Duration.ofSeconds(1));
   }
 
   @Test
@@ -328,7 +350,7 @@ final class ConsumerFailoverScenarioTest {
 
   @Test
   void reportsAStallWhileEveryClaimWaitsForALongCommand() {
-    startInstances(ClusterPlan.createDefault(1));
+    startInstances(ClusterPlan.createDefault(1).withInitialVersion(ProtocolVersion.V4));
     holdsCommands = true;
     scenario.commitCommands(0, 3, Duration.ofMillis(50));
 
@@ -427,10 +449,6 @@ final class ConsumerFailoverScenarioTest {
   }
 
   private List<String> readFinalStates() {
-    cluster.runUntil(
-        TAKEOVER_LIMIT, "the commands are finished", () -> CommandOracle.isFinished(getChain()));
-    return listCommands().stream()
-        .map(command -> readReport(command).getState().name().replace("COMMAND_", ""))
-        .toList();
+    return scenario.readFinalCommandStates(TAKEOVER_LIMIT);
   }
 }

@@ -26,8 +26,10 @@ import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.Watch;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.runtime.Endpoint;
@@ -53,6 +55,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -330,17 +334,21 @@ final class MovedZoneClientScenarioTest {
     sealZone();
   }
 
-  @Test
-  void startsNoCommandInTheTargetBeforeTheSourceHasFinished() {
-    startCluster(1);
+  /** A seal of protocol version 4 waits only for acknowledgements. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void startsNoCommandInTheTargetBeforeTheSourceHasFinished(
+      boolean acknowledgesBlocks, boolean switchesVersion) {
+    startCluster(ClusterPlan.createDefault(2).withInitialVersion(ProtocolVersion.V4), 1);
+    ExecutorOptions options = ExecutorOptions.forSharedConsumer(1);
     List<String> started = new ArrayList<>();
     var result = new CompletableFuture<CommandResult>();
     ExecutorNode executor =
         startExecutor(
-            ExecutorOptions.forSharedConsumer(1).withoutAcknowledgements(), started, result);
+            acknowledgesBlocks ? options : options.withoutAcknowledgements(), started, result);
     commitCommand("before");
     freezeZone(2_000);
-    // This stands for the subscription that acknowledges beside such an executor.
+    // This stands for the subscription that acknowledges beside the executor, or for a revocation.
     Position head =
         scenario.awaitResult(
             cluster.getConsumer().getEffects().readCertifiedHead(0, Scenario.TIMEOUT));
@@ -361,6 +369,10 @@ final class MovedZoneClientScenarioTest {
                     .batch())
             .build());
     sealZone();
+    if (switchesVersion) {
+      operator.submitChange(MembershipChanges.createVersionChange(ProtocolVersion.V5));
+      cluster.runFor(Duration.ofSeconds(1));
+    }
     commitCommand("after");
     cluster.runFor(Duration.ofSeconds(3));
 

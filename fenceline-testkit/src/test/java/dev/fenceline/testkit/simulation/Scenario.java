@@ -16,6 +16,7 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Request;
@@ -24,6 +25,7 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SignedBatch;
 import dev.fenceline.protocol.wire.Submit;
 import dev.fenceline.protocol.wire.SubmitReply;
+import dev.fenceline.testkit.simulation.invariant.CommandOracle;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.time.Duration;
@@ -127,6 +129,16 @@ final class Scenario {
     Outcome outcome = awaitResult(call);
     assertThat(outcome).isInstanceOf(Outcome.Committed.class);
     return (Outcome.Committed) outcome;
+  }
+
+  /** Waits until an executor has finished the commands of group 0, and looks each one up. */
+  List<String> readFinalCommandStates(Duration timeout) {
+    List<BlockResults> chain = cluster.getMonitor().getState().getChain(0);
+    cluster.runUntil(timeout, "the commands are finished", () -> CommandOracle.isFinished(chain));
+    return CommandOracle.listCommands(0, chain).stream()
+        .map(command -> ExecutorWorkload.readReport(cluster, command).getState())
+        .map(state -> state.name().replace("COMMAND_", ""))
+        .toList();
   }
 
   List<String> readHolders(int coordinator, int group) {

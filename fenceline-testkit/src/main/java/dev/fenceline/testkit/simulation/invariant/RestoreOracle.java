@@ -53,9 +53,6 @@ public final class RestoreOracle {
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<Integer> restoredGroups = new TreeSet<>();
 
-  /** The blocks that restores have removed from the chains, in the order of their removal. */
-  private final List<BlockResults> removedBlocks = new ArrayList<>();
-
   /** By receipt, the restart epoch of the first plan that has reinstated the block. */
   private final Map<ByteString, Long> reinstatementEpochs = new HashMap<>();
 
@@ -97,7 +94,6 @@ public final class RestoreOracle {
     if (index < chain.size()
         && Restores.getRestartEpoch(receipt)
             > Restores.getRestartEpoch(parseReceipt(chain.getLast().getReceipt()))) {
-      removedBlocks.addAll(chain.subList(index, chain.size()));
       chain.subList(index, chain.size()).clear();
     }
     if (index == chain.size()) {
@@ -119,10 +115,6 @@ public final class RestoreOracle {
       int group, long restartEpoch, List<BlockResults> backupChain, long keptSequence) {
     checkSafety();
     List<BlockResults> kept = backupChain.stream().limit(keptSequence).toList();
-    Set<BlockResults> keptBlocks = new HashSet<>(kept);
-    chains.get(group).stream()
-        .filter(block -> !keptBlocks.contains(block))
-        .forEach(removedBlocks::add);
     chains.set(group, new ArrayList<>(kept));
     unplannedEpochs.put(group, restartEpoch);
     restoredGroups.add(group);
@@ -200,22 +192,6 @@ public final class RestoreOracle {
         decision,
         first,
         outcome);
-  }
-
-  public int getRemovedBlockCount() {
-    return removedBlocks.size();
-  }
-
-  /**
-   * Returns whether a plan has dropped a block of {@code group} with a command. It ignores the
-   * first {@code skippedCount} removed blocks.
-   */
-  public boolean hasDroppedCommand(int group, int skippedCount) {
-    return removedBlocks.stream()
-        .skip(skippedCount)
-        .filter(block -> parseReceipt(block.getReceipt()).getGroup() == group)
-        .filter(block -> !CommandOracle.listCommands(group, List.of(block)).isEmpty())
-        .anyMatch(block -> isDropped(block.getReceipt()));
   }
 
   private boolean isDropped(ByteString bytes) {

@@ -1,0 +1,162 @@
+package dev.fenceline.engine.group;
+
+import dev.fenceline.protocol.wire.BlockRange;
+import dev.fenceline.protocol.wire.ConsumerJoin;
+import dev.fenceline.protocol.wire.ExecutorInstance;
+import dev.fenceline.protocol.wire.FailoverRow;
+import dev.fenceline.protocol.wire.GroupConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * The consumers of a group that are no ledger shards, and the blocks whose commands they may have
+ * run. Each is an <i>instance</i> of a shared consumer, or else a <i>subscriber</i>, which may run
+ * commands without claims, and may start an executor later.
+ */
+final class Applications {
+  private final GroupState group;
+  private final Map<Integer, ConsumerJoin> joins = new TreeMap<>();
+  private final Map<Integer, ExecutorInstance> instances = new TreeMap<>();
+  private final List<BlockRange> skippedBlocks;
+  private long formerSubscriberSequence;
+
+  Applications(GroupState group, FailoverRow stored) {
+    this.group = group;
+    stored.getJoinsList().forEach(join -> joins.put(join.getConsumer(), join));
+    stored.getInstancesList().forEach(instance -> instances.put(instance.getConsumer(), instance));
+    skippedBlocks = new ArrayList<>(stored.getSkippedBlocksList());
+    formerSubscriberSequence = stored.getSubscriberSequence();
+  }
+
+  void captureState(FailoverRow.Builder row) {
+    row.addAllJoins(joins.values())
+        .addAllInstances(instances.values())
+        .addAllSkippedBlocks(skippedBlocks)
+        .setSubscriberSequence(formerSubscriberSequence);
+  }
+
+  boolean containsConsumer(int consumer) {
+    return listConsumers().contains(consumer);
+  }
+
+  boolean hasEverExisted() {
+    GroupConfig config = group.groupConfig;
+    return config == null ? !listConsumers().isEmpty() : config.getHasHadApplication();
+  }
+
+  /** Records that the current block adds {@code consumer} to the group. */
+  void recordJoin(int consumer) {
+    joins.put(
+        consumer,
+        ConsumerJoin.newBuilder()
+            .setConsumer(consumer)
+            .setPrecedingSequence(group.sequence - 1)
+            .build());
+  }
+
+  /** Must precede the change that deletes the acknowledgement of {@code consumer}. */
+  void recordRemoval(int consumer) {
+    if (group.rules.replicatesConsumerRoles()) {
+      endSubscription(consumer);
+    }
+    joins.remove(consumer);
+    instances.remove(consumer);
+  }
+
+  void recordInstance(int consumer, int sharedConsumer) {
+    endSubscription(consumer);
+    instances.put(
+        consumer,
+        ExecutorInstance.newBuilder()
+            .setConsumer(consumer)
+            .setSharedConsumer(sharedConsumer)
+            .build());
+  }
+
+  boolean isInstance(int consumer, int sharedConsumer) {
+    ExecutorInstance instance = instances.get(consumer);
+    return instance != null && instance.getSharedConsumer() == sharedConsumer;
+  }
+
+  boolean hasInstanceBesides(int sharedConsumer, int excludedConsumer) {
+    return instances.keySet().stream()
+        .anyMatch(consumer -> consumer != excludedConsumer && isInstance(consumer, sharedConsumer));
+  }
+
+  /** Returns the last block before {@code consumer} joined the group, or 0 without a record. */
+  long getJoinSequence(int consumer) {
+    return joins.getOrDefault(consumer, ConsumerJoin.getDefaultInstance()).getPrecedingSequence();
+  }
+
+  /**
+   * Returns the block after which the commands of {@code consumer} begin. Another consumer may have
+   * run those from before it joined the group.
+   */
+  long findStartSequence(int consumer) {
+    long sequence = getPassedSequence(consumer);
+    // Pruning waits for a member, so this one has joined at an unrecorded block, or not yet.
+    if (sequence < group.retention.getPrunedSequence()) {
+      return group.sequence - 1;
+    }
+    if (!group.rules.replicatesConsumerRoles()) {
+      return sequence;
+    }
+    return LongStream.concat(
+            LongStream.of(sequence, formerSubscriberSequence),
+            listSubscribers().stream().mapToLong(group.retention::getAcknowledgedSequence))
+        .max()
+        .orElseThrow();
+  }
+
+  /** Returns the last block that every subscriber has passed, or {@code Long.MAX_VALUE}. */
+  long findPassedSequence() {
+    return listSubscribers().stream()
+        .mapToLong(this::getPassedSequence)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Records that no executor will report the commands of these blocks, which may have run. */
+  void recordSkippedBlocks(long precedingSequence, long lastSequence) {
+    if (group.retention.getPrunedTimestamp() > 0) {
+      skippedBlocks.removeIf(
+          range -> range.getLastSequence() <= group.retention.getPrunedSequence());
+    }
+    if (precedingSequence < lastSequence) {
+      skippedBlocks.add(
+          BlockRange.newBuilder()
+              .setPrecedingSequence(precedingSequence)
+              .setLastSequence(lastSequence)
+              .build());
+    }
+  }
+
+  boolean isSkipped(long sequence) {
+    return skippedBlocks.stream()
+        .anyMatch(
+            range ->
+                sequence > range.getPrecedingSequence() && sequence <= range.getLastSequence());
+  }
+
+  private void endSubscription(int consumer) {
+    if (!instances.containsKey(consumer) && containsConsumer(consumer)) {
+      formerSubscriberSequence =
+          Math.max(formerSubscriberSequence, group.retention.getAcknowledgedSequence(consumer));
+    }
+  }
+
+  private long getPassedSequence(int consumer) {
+    return Math.max(group.retention.getAcknowledgedSequence(consumer), getJoinSequence(consumer));
+  }
+
+  private List<Integer> listSubscribers() {
+    return listConsumers().stream().filter(consumer -> !instances.containsKey(consumer)).toList();
+  }
+
+  private List<Integer> listConsumers() {
+    return group.authorizer.listApplications();
+  }
+}

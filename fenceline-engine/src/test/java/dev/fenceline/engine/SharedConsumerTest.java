@@ -1,0 +1,418 @@
+package dev.fenceline.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.protocol.CommandCursors;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.Reason;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.CommandReport;
+import dev.fenceline.protocol.wire.CommandScope;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.FailoverAction;
+import dev.fenceline.protocol.wire.FailoverState;
+import dev.fenceline.protocol.wire.FailoverUpdate;
+import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.OutageList;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ReasonCode;
+import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import dev.fenceline.protocol.wire.ZoneSeal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who may run the commands of group 0, and who answers for them. Consumer 0 is its shard. */
+final class SharedConsumerTest {
+  private static final String CRANE = "T01/z0/crane";
+  private static final int SHARD = 0;
+
+  /** The group lists no report, so the simulated service answers. */
+  private static final CommandState LEDGER_STATE = CommandState.COMMAND_STATE_UNSPECIFIED;
+
+  private TestCluster cluster;
+  private TestZoneMoves operator;
+  private int group;
+
+  @BeforeEach
+  void createCluster() {
+    createCluster(ProtocolVersion.LATEST);
+  }
+
+  @Test
+  void givesUnfilteredExecutorsOneStateWhateverTheirIndex() {
+    addApplications(2, 3);
+    FailoverState first = takeOver(2, createUnfiltered(2));
+    commitCommand();
+    FailoverState claimed = advance(2, createUnfiltered(2), /* finishes= */ false);
+
+    FailoverState second = takeOver(3, createUnfiltered(3));
+
+    assertThat(second.getSharedConsumer()).isEqualTo(2);
+    assertThat(second.getEpoch()).isGreaterThan(first.getEpoch());
+    assertThat(second.getInheritedCursor()).isEqualTo(claimed.getClaimedCursor());
+  }
+
+  @Test
+  void mergesRowsWithoutRepeatingCommands() {
+    createCluster(ProtocolVersion.V4);
+    addApplications(2, 3);
+    takeOver(2, createUndeclared(2));
+    takeOver(3, createUndeclared(3));
+    FailoverState last = takeOver(3, createUndeclared(3));
+    DecisionKey skipped = commitCommand();
+    advance(3, createUndeclared(3), /* finishes= */ true);
+    commitCommand();
+    long claimedCursor = advance(3, createUndeclared(3), /* finishes= */ false).getClaimedCursor();
+    switchVersion();
+
+    FailoverState merged = takeOver(2, createUnfiltered(2));
+
+    assertThat(merged.getInheritedCursor()).isEqualTo(claimedCursor);
+    assertThat(merged.getEpoch()).isGreaterThan(last.getEpoch());
+    assertThat(readState(3, createUnfiltered(3))).isEqualTo(merged);
+    assertThat(lookUp(skipped)).isEqualTo(CommandState.COMMAND_UNKNOWN);
+    assertRefused(3, createUndeclared(3), ReasonCode.COMMAND_SCOPE_MISSING);
+  }
+
+  @Test
+  void refusesAFilterBesideAnUnfilteredExecutorUntilThatHasOne() {
+    addApplications(2, 3);
+    takeOver(2, createUnfiltered(2));
+    assertRefused(3, createFiltered(3), ReasonCode.UNFILTERED_EXECUTOR_EXISTS);
+
+    takeOver(2, createFiltered(2));
+
+    assertThat(takeOver(3, createFiltered(3)).getSharedConsumer()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesAnUnfilteredExecutorUntilTheFilteredOnesAreRevoked() {
+    addApplications(2, 3);
+    takeOver(2, createFiltered(2));
+    commitCommand();
+    long claimedCursor = advance(2, createFiltered(2), /* finishes= */ false).getClaimedCursor();
+    assertRefused(3, createUnfiltered(3), ReasonCode.FILTERED_EXECUTOR_EXISTS);
+
+    revokeConsumer(2);
+
+    assertThat(takeOver(3, createUnfiltered(3)).getInheritedCursor()).isEqualTo(claimedCursor);
+  }
+
+  @Test
+  void acceptsTheIndexOfARevokedConsumerButNoUnusedOne() {
+    addApplications(2, 3);
+    revokeConsumer(2);
+
+    assertRefused(3, createFiltered(9), ReasonCode.SHARED_CONSUMER_UNKNOWN);
+    assertThat(takeOver(3, createFiltered(2)).getEpoch()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void separatesShardsFromApplications(boolean isUpgraded) {
+    createCluster(isUpgraded ? ProtocolVersion.V4 : ProtocolVersion.LATEST);
+    addApplications(2);
+    if (isUpgraded) {
+      switchVersion();
+    }
+    FailoverUpdate outages =
+        createUndeclared(CommandCursors.LEDGER_CONSUMER).toBuilder()
+            .setOutages(OutageList.getDefaultInstance())
+            .build();
+
+    assertRefused(2, outages, ReasonCode.ACTION_FORBIDDEN);
+    assertRefused(SHARD, createUnfiltered(2), ReasonCode.ACTION_FORBIDDEN);
+    assertRefused(
+        SHARD,
+        outages.toBuilder().addReports(CommandReport.getDefaultInstance()).build(),
+        ReasonCode.ACTION_FORBIDDEN);
+    assertThat(submitUpdate(SHARD, outages).getFailover().getHasReplacedOutages()).isTrue();
+  }
+
+  @Test
+  void staysPendingAfterEveryInstanceIsRevoked() {
+    addApplications(2);
+    takeOver(2, createUnfiltered(2));
+    revokeConsumer(2);
+
+    assertThat(lookUp(commitCommand())).isEqualTo(CommandState.COMMAND_PENDING);
+  }
+
+  @Test
+  void leavesTheAnswerToTheLedgerOnlyOnceNoExecutorCanStartTheCommand() {
+    DecisionKey beforeJoin = commitCommand();
+    addApplications(2, 3);
+    DecisionKey passed = commitCommand();
+    getGroup().acknowledgeBlocks(2);
+    assertThat(lookUp(beforeJoin)).isEqualTo(LEDGER_STATE);
+    assertThat(lookUp(passed)).isEqualTo(CommandState.COMMAND_PENDING);
+
+    getGroup().acknowledgeBlocks(3);
+    assertThat(lookUp(passed)).isEqualTo(LEDGER_STATE);
+
+    takeOver(2, createUnfiltered(2));
+    assertThat(lookUp(passed)).isEqualTo(LEDGER_STATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsTheCommandsThatASubscriberHasAcknowledged(boolean isRevoked) {
+    addApplications(2, 3);
+    DecisionKey acknowledged = commitCommand();
+    long acknowledgedSequence = getSequence();
+    getGroup().acknowledgeBlocks(2);
+    DecisionKey later = commitCommand();
+    if (isRevoked) {
+      revokeConsumer(2);
+    }
+
+    FailoverState state = takeOver(3, createUnfiltered(3));
+
+    assertThat(state.getInheritedCursor())
+        .isEqualTo(CommandCursors.createBlockEnd(acknowledgedSequence));
+    assertThat(lookUp(acknowledged)).isEqualTo(CommandState.COMMAND_UNKNOWN);
+    assertThat(lookUp(later)).isEqualTo(CommandState.COMMAND_PENDING);
+  }
+
+  @Test
+  void skipsNothingForTheAcknowledgementOfAFilteredExecutor() {
+    addApplications(2, 3);
+    takeOver(2, createFiltered(2));
+    DecisionKey command = commitCommand();
+    long commandSequence = getSequence();
+    advance(2, createFiltered(2), /* finishes= */ true);
+    getGroup().acknowledgeBlocks(2);
+
+    assertThat(takeOver(3, createFiltered(3)).getInheritedCursor())
+        .isLessThan(CommandCursors.createCursor(commandSequence, 0));
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+    advance(3, createFiltered(3), /* finishes= */ true);
+    assertThat(lookUp(command)).isEqualTo(LEDGER_STATE);
+  }
+
+  /** The successor was a member all along, so no join follows the finished cursor. */
+  @Test
+  void restartsAnAbandonedStateWhoseCursorIsPruned() {
+    cluster =
+        new TestCluster(
+            Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L, Setting.RETENTION_SECONDS, 60L), 1);
+    operator = new TestZoneMoves(cluster);
+    addApplications(2, 3);
+    takeOver(2, createUnfiltered(2));
+    revokeConsumer(2);
+    for (int minute = 0; minute < 10; minute++) {
+      cluster.timeMs += 60_000;
+      getGroup().acknowledgeBlocks(SHARD);
+      getGroup().acknowledgeBlocks(3);
+    }
+    DecisionKey skipped = commitCommand();
+    addApplications(4);
+    getGroup().acknowledgeBlocks(4);
+
+    FailoverState state = takeOver(3, createUnfiltered(3));
+
+    assertThat(CommandCursors.getCoveredSequence(state.getFinishedCursor()))
+        .isGreaterThan(getGroup().engine.getPrunedSequence());
+    assertThat(getGroup().engine.getPrunedSequence()).isPositive();
+    assertThat(lookUp(skipped)).isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
+  @Test
+  void refusesSealForAbandonedRow() {
+    addApplications(2);
+    takeOver(2, createUnfiltered(2));
+    commitCommand();
+    revokeConsumer(2);
+    operator.startMove("T01/z0", 0, 1);
+
+    ZoneMoveStatus status = operator.trySeal().result().getZoneMove();
+
+    assertThat(status.hasSeal()).isFalse();
+    assertThat(status.getSlowestSharedConsumer()).isEqualTo(2);
+    addApplications(3);
+    takeOver(3, createUnfiltered(3));
+    advance(3, createUnfiltered(3), /* finishes= */ true);
+    assertThat(operator.trySeal().result().getZoneMove().hasSeal()).isTrue();
+  }
+
+  @Test
+  void requiresConfirmationForEachRestore() {
+    addApplications(2);
+    takeOver(2, createUnfiltered(2));
+    for (long restartEpoch : List.of(1_000L, 2_000L)) {
+      recordRestore(restartEpoch, 0);
+      reconcileCommands(restartEpoch - 1);
+      DecisionKey retry = commitCommand();
+      assertThat(takeOver(2, createUnfiltered(2)).getInstanceId()).isZero();
+
+      reconcileCommands(restartEpoch);
+
+      FailoverState state = takeOver(2, createUnfiltered(2));
+      assertThat(state.getInstanceId()).isNotZero();
+      assertThat(state.getMaxRestoredTimestamp())
+          .isGreaterThanOrEqualTo(readReports(retry).getFirst().getCommitTimestamp());
+    }
+  }
+
+  @Test
+  void holdsNoExecutorForARestoreBeforeTheSwitchOrBeforeAnyApplication() {
+    createCluster(ProtocolVersion.V4);
+    recordRestore(1_000, 0);
+    switchVersion();
+    recordRestore(2_000, 0);
+    addApplications(2);
+
+    assertThat(takeOver(2, createUnfiltered(2)).getInstanceId()).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsTargetAfterRestoreOfSourceOnlyIfTheSealIsLost(boolean isSealLost) {
+    ZoneSeal seal = operator.moveZone("T01/z0", 0, 1);
+    group = 1;
+    takeOver(1, createUnfiltered(1));
+
+    recordRestore(1_000, seal.getSequence() - (isSealLost ? 1 : 0));
+
+    assertThat(readState(1, createUnfiltered(1)).getInstanceId() == 0).isEqualTo(isSealLost);
+    assertThat(takeOver(1, createUnfiltered(1)).getInstanceId() == 0).isEqualTo(isSealLost);
+  }
+
+  private void createCluster(ProtocolVersion version) {
+    cluster = new TestCluster(Map.of(), 1, version);
+    operator = new TestZoneMoves(cluster);
+    cluster.groups.forEach(each -> each.executeBlock(List.of()));
+  }
+
+  private TestGroup getGroup() {
+    return cluster.getGroup(group);
+  }
+
+  private long getSequence() {
+    return getGroup().engine.getLastReceipt().getSequence();
+  }
+
+  private void switchVersion() {
+    operator.applyChange(MembershipChanges.createVersionChange(ProtocolVersion.V5));
+  }
+
+  private void addApplications(int... consumers) {
+    for (int consumer : consumers) {
+      MembershipChange.Builder change = createRevocation(consumer);
+      change.getMemberBuilder().getEntryBuilder().addGroups(0);
+      operator.applyChange(change);
+    }
+  }
+
+  private void revokeConsumer(int consumer) {
+    operator.applyChange(createRevocation(consumer));
+  }
+
+  private static MembershipChange.Builder createRevocation(int consumer) {
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change.getMemberBuilder().setPrincipal(Principal.ofConsumer(consumer).encode());
+    return change;
+  }
+
+  private void recordRestore(long restartEpoch, long keptSequence) {
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change
+        .getRecoveryBuilder()
+        .addRestoresBuilder()
+        .setRestartEpoch(restartEpoch)
+        .setKeptSequence(keptSequence);
+    operator.applyChange(change);
+  }
+
+  private void reconcileCommands(long restartEpoch) {
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change.getCommandReconciliationBuilder().setRestartEpoch(restartEpoch);
+    operator.applyChange(change);
+  }
+
+  private DecisionKey commitCommand() {
+    DecisionKey decision = cluster.createDecision();
+    cluster.commitAttempt(
+        cluster.createAttempt(
+            decision, List.of(List.of(new Effect.ExternalCommand(CRANE, "lift")))));
+    return decision;
+  }
+
+  private List<CommandReport> readReports(DecisionKey decision) {
+    return getGroup()
+        .readAnswer(Query.newBuilder().setAppliedEffects(decision).setAppliedResource(CRANE))
+        .getAppliedEffects()
+        .getCommandReportsList();
+  }
+
+  private CommandState lookUp(DecisionKey decision) {
+    return readReports(decision).stream()
+        .map(CommandReport::getState)
+        .findFirst()
+        .orElse(LEDGER_STATE);
+  }
+
+  private static FailoverUpdate createUndeclared(int sharedConsumer) {
+    return FailoverUpdate.newBuilder().setSharedConsumer(sharedConsumer).setInstanceId(7).build();
+  }
+
+  private static FailoverUpdate createUnfiltered(int sharedConsumer) {
+    return createUndeclared(sharedConsumer).toBuilder().setScope(CommandScope.SCOPE_ALL).build();
+  }
+
+  private static FailoverUpdate createFiltered(int sharedConsumer) {
+    return createUndeclared(sharedConsumer).toBuilder()
+        .setScope(CommandScope.SCOPE_FILTERED)
+        .build();
+  }
+
+  private FailoverState takeOver(int sender, FailoverUpdate read) {
+    return applyAction(sender, read, read.toBuilder().setAction(FailoverAction.FAILOVER_TAKE_OVER));
+  }
+
+  /** Claims every committed command. */
+  private FailoverState advance(int sender, FailoverUpdate read, boolean finishes) {
+    long cursor = CommandCursors.createBlockEnd(getSequence());
+    return applyAction(
+        sender,
+        read,
+        read.toBuilder()
+            .setAction(FailoverAction.FAILOVER_ADVANCE)
+            .setClaimedCursor(cursor)
+            .setFinishedCursor(finishes ? cursor : 0));
+  }
+
+  private FailoverState applyAction(
+      int sender, FailoverUpdate read, FailoverUpdate.Builder update) {
+    return readState(sender, update.setRevision(readState(sender, read).getRevision()).build());
+  }
+
+  private FailoverState readState(int sender, FailoverUpdate update) {
+    Result result = submitUpdate(sender, update);
+    assertThat(result.hasFailover()).as("%s", result).isTrue();
+    return result.getFailover().getState();
+  }
+
+  private void assertRefused(int sender, FailoverUpdate update, ReasonCode expectedReason) {
+    assertThat(Reason.fromRefusal(submitUpdate(sender, update).getRefused().getRefusal()).getCode())
+        .isEqualTo(expectedReason);
+  }
+
+  private Result submitUpdate(int sender, FailoverUpdate update) {
+    Request request = Request.newBuilder().setFailover(update).build();
+    return getGroup()
+        .executeBlock(List.of(operator.createBatch(group, Principal.ofConsumer(sender), request)))
+        .getFirst()
+        .result();
+  }
+}

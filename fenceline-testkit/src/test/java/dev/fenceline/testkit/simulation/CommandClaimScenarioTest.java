@@ -1,0 +1,240 @@
+package dev.fenceline.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.Branch;
+import dev.fenceline.client.delivery.CommandResult;
+import dev.fenceline.client.delivery.ExecutorOptions;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.testkit.simulation.invariant.CommandOracle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Which commands an executor claims and returns. A command's text is its crane's name and a number,
+ * and the handler of {@code slow-0} returns only when the test says so.
+ */
+final class CommandClaimScenarioTest {
+  private static final Duration CLAIM_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(10);
+  private static final ExecutorOptions OPTIONS =
+      ExecutorOptions.forSharedConsumer(1).withMaxClaimedCommands(3);
+
+  private final List<String> started = new ArrayList<>();
+  private final Map<String, Integer> commandCounts = new HashMap<>();
+  private final CompletableFuture<CommandResult> slowResult = new CompletableFuture<>();
+  private Scenario scenario;
+  private SimulatedCluster cluster;
+  private ExecutorNode first;
+
+  @Test
+  void runsOtherCranesBesideTheBacklogOfABlockedOne() {
+    startInstances(ProtocolVersion.LATEST);
+    commitCommands("slow", 10);
+    commitCommands("idle", 1);
+    waitUntilStarted("idle-0", CLAIM_TIMEOUT);
+
+    finishSlowCommand();
+
+    assertThat(readFinalStates()).containsOnly("EXECUTED");
+    assertThat(listStarted("slow")).isEqualTo(listTexts("slow", 10));
+  }
+
+  @Test
+  void returnsClaimsOnceTheGroupHasSwitchedToVersion5() {
+    startInstances(ProtocolVersion.V4);
+    commitCommands("slow", 4);
+    commitCommands("idle", 1);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(started).containsExactly("slow-0");
+
+    new MembershipOperator(cluster)
+        .submitChange(MembershipChanges.createVersionChange(ProtocolVersion.V5));
+
+    waitUntilStarted("idle-0", TAKEOVER_TIMEOUT);
+    finishSlowCommand();
+    assertThat(readFinalStates()).containsOnly("EXECUTED");
+    assertThat(first.isActive(0)).isTrue();
+  }
+
+  @Test
+  void reportsAStallWhileEachClaimIsOnAnotherBlockedCrane() {
+    createCluster(1, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS.withMaxClaimedCommands(1));
+    commitCommands("slow", 1);
+    commitCommands("idle", 1);
+
+    cluster.runUntil(
+        Scenario.TIMEOUT, "the stall is reported", () -> !readStall(first, 0).isEmpty());
+
+    assertThat(readStall(first, 0)).contains("maxClaimedCommands=1", "/slow");
+  }
+
+  @Test
+  void handsItsQueuedCommandsToTheStandbyWhenItIsClosed() {
+    startInstances(ProtocolVersion.LATEST);
+    commitCommands("slow", 3);
+    cluster.runFor(CLAIM_TIMEOUT);
+    CompletableFuture<Void> closure = first.getExecutor().startClosing();
+    cluster.runFor(CLAIM_TIMEOUT);
+    finishSlowCommand();
+
+    scenario.awaitResult(closure);
+
+    assertThat(started).containsExactly("slow-0");
+    waitUntilStarted("slow-2", CLAIM_TIMEOUT);
+    assertThat(readFinalStates()).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void neverStartsReturnedCommand() {
+    startInstances(ProtocolVersion.LATEST);
+    commitCommands("slow", 3);
+    cluster.runFor(CLAIM_TIMEOUT);
+    // The group orders the return of slow-2, and the instance receives nothing after that.
+    scenario.dropFrames(
+        (sender, receiver, frame) -> receiver.equals(first.getPrincipal()) && hasReturn());
+    commitCommands("idle", 1);
+    cluster.runUntil(CLAIM_TIMEOUT, "a claim is returned", this::hasReturn);
+    finishSlowCommand();
+
+    assertThat(readFinalStates()).containsExactly("UNKNOWN", "UNKNOWN", "EXECUTED", "UNKNOWN");
+    assertThat(listStarted("slow")).isEqualTo(listTexts("slow", 3));
+  }
+
+  /** The queue of the standby fills up before its stream reaches the last returned command. */
+  @Test
+  void takesOverInTimeAfterManyCommandsBesideALongOne() {
+    createCluster(1, ProtocolVersion.LATEST);
+    ExecutorOptions options = OPTIONS.withMaxClaimedCommands(256);
+    first = startInstance(1, options);
+    commitCommands("slow", 300);
+    for (int round = 0; round < 120; round++) {
+      commitCommands("busy", 250);
+      waitUntilStarted("busy-" + (round * 250 + 249), TAKEOVER_TIMEOUT);
+    }
+    commitCommands("slow", 5);
+    cluster.runFor(CLAIM_TIMEOUT);
+    startInstance(2, options);
+    first.kill();
+    commitCommands("idle", 1);
+
+    waitUntilStarted("idle-0", TAKEOVER_TIMEOUT);
+    waitUntilStarted("slow-304", TAKEOVER_TIMEOUT);
+
+    assertThat(listStarted("slow").subList(1, 50))
+        .isEqualTo(listTexts("slow", 305).subList(256, 305));
+    assertThat(started).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void runsACommandOnceAlthoughEachExecutorNamesItself() {
+    createCluster(1, ProtocolVersion.LATEST);
+    startInstance(1, ExecutorOptions.forSharedConsumer(1));
+    startInstance(2, ExecutorOptions.forSharedConsumer(2));
+    commitCommands("idle", 3);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(started).isEqualTo(listTexts("idle", 3));
+  }
+
+  @Test
+  void refusesOverlappingExecutorInOneGroup() {
+    createCluster(2, ProtocolVersion.LATEST);
+    scenario.dropFrames(
+        (sender, receiver, _) -> sender.equals(Principal.ofConsumer(1)) && receiver.isReplicaOf(1));
+    first = startInstance(1, OPTIONS);
+    cluster.runUntil(Scenario.TIMEOUT, "the first instance is active", () -> first.isActive(0));
+
+    ExecutorNode filtered =
+        startInstance(2, ExecutorOptions.forSharedConsumer(2).withResourceFilter(_ -> true));
+    commitCommands("idle", 1);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(started).containsExactly("idle-0");
+    assertThat(readStall(filtered, 0)).contains("shared consumer=1 runs every command");
+    assertThat(filtered.isActive(1)).isTrue();
+  }
+
+  private void createCluster(int groupCount, ProtocolVersion version) {
+    scenario = new Scenario(ClusterPlan.createDefault(groupCount).withInitialVersion(version), 2);
+    cluster = scenario.cluster;
+  }
+
+  private void startInstances(ProtocolVersion version) {
+    createCluster(1, version);
+    first = startInstance(1, OPTIONS);
+    cluster.runUntil(Scenario.TIMEOUT, "the first instance is active", () -> first.isActive(0));
+    startInstance(2, OPTIONS);
+  }
+
+  private ExecutorNode startInstance(int consumer, ExecutorOptions options) {
+    var node =
+        new ExecutorNode(
+            cluster,
+            Principal.ofConsumer(consumer),
+            options,
+            (_, command) -> {
+              started.add(command.text());
+              return command.text().equals("slow-0")
+                  ? slowResult
+                  : CompletableFuture.completedFuture(CommandResult.ofExecuted(""));
+            });
+    node.start();
+    return node;
+  }
+
+  private void commitCommands(String crane, int count) {
+    int endNumber = commandCounts.merge(crane, count, Integer::sum);
+    List<String> texts = listTexts(crane, endNumber).subList(endNumber - count, endNumber);
+    for (int offset = 0; offset < count; offset += 250) {
+      Effect[] commands = new Effect[Math.min(250, count - offset)];
+      int firstIndex = offset;
+      Arrays.setAll(
+          commands,
+          index ->
+              new Effect.ExternalCommand(
+                  ClusterPlan.getZone(0) + "/" + crane, texts.get(firstIndex + index)));
+      scenario.awaitCommit(scenario.startCommit(0, texts.get(offset), Branch.of(commands)));
+    }
+  }
+
+  private void finishSlowCommand() {
+    slowResult.complete(CommandResult.ofExecuted(""));
+  }
+
+  private void waitUntilStarted(String text, Duration timeout) {
+    cluster.runUntil(timeout, text + " starts", () -> started.lastIndexOf(text) >= 0);
+  }
+
+  private static List<String> listTexts(String crane, int count) {
+    return IntStream.range(0, count).mapToObj(number -> crane + "-" + number).toList();
+  }
+
+  private List<String> listStarted(String crane) {
+    return started.stream().filter(text -> text.startsWith(crane)).toList();
+  }
+
+  private static String readStall(ExecutorNode node, int group) {
+    return node.getExecutor().getStatus(group).stallCause().orElse("");
+  }
+
+  private boolean hasReturn() {
+    return CommandOracle.listStates(cluster.getMonitor().getState().getChain(0)).stream()
+        .anyMatch(state -> state.getReturnedCursorsCount() > 0);
+  }
+
+  private List<String> readFinalStates() {
+    return scenario.readFinalCommandStates(TAKEOVER_TIMEOUT);
+  }
+}
