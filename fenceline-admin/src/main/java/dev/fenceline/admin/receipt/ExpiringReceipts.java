@@ -57,7 +57,7 @@ public final class ExpiringReceipts {
         if (!linksPins(file, previous, findSavedChainEnd(file, log, pin))) {
           throw new ReceiptGapException(
               ("replacing the key of %s would expire the keys that signed up to sequence=%d, but %s has a gap after sequence=%d, "
-                      + "so older certificates would never verify again. Supply a complete copy of that file, such as the one in /var/lib/fenceline/receipts on the host of the group's ledger shard, or pass --accept-receipt-gap")
+                      + "so older certificates would never verify again. Add the receipts in /var/lib/fenceline/receipts on the host of the group's ledger shard with `fenceline certificate import-receipts`, or pass --accept-receipt-gap")
                   .formatted(replica, pin.getSequence(), file.getPath(), previous.getSequence()));
         }
       }

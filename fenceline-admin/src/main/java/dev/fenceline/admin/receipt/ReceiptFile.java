@@ -8,8 +8,10 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.LockFile;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.file.DurableFiles;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
 import java.io.BufferedReader;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +48,10 @@ public final class ReceiptFile {
       return Digests.computeDigest(Digests.Domain.RECEIPT, bytes);
     }
   }
+
+  private static final Comparator<SavedReceipt> BY_POSITION =
+      Comparator.comparingLong((SavedReceipt saved) -> Restores.getRestartEpoch(saved.receipt()))
+          .thenComparingLong(saved -> saved.receipt().getSequence());
 
   private final ClusterDirectory directory;
   private final int group;
@@ -239,6 +246,41 @@ public final class ReceiptFile {
     Files.write(getPath(), lines, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
   }
 
+  /**
+   * Adds the receipts of {@code source}, another host's file for this group, and removes none. The
+   * merge keeps the order within each file, on which a search for a chain relies.
+   */
+  public void importReceipts(Path source, Duration lockTimeout) throws IOException {
+    Path merged = getPath().resolveSibling(getPath().getFileName() + DurableFiles.TEMPORARY_SUFFIX);
+    try (LockFile _ = acquireLock(lockTimeout)) {
+      prepareAppending();
+      try (BufferedReader ownReader = openReader();
+          BufferedReader sourceReader = openReader(source);
+          BufferedWriter writer = Files.newBufferedWriter(merged, StandardCharsets.US_ASCII)) {
+        writer.write(HEADER + "\n");
+        SavedReceipt own = readReceipt(ownReader);
+        SavedReceipt other = readReceipt(sourceReader);
+        if (other != null
+            && (other.receipt().getGroup() != group
+                || !other.receipt().getClusterId().equals(directory.getConfig().clusterId()))) {
+          throw new IOException(source + " has the receipts of another cluster or group");
+        }
+        while (own != null || other != null) {
+          SavedReceipt next =
+              Objects.requireNonNull(
+                  own != null && (other == null || BY_POSITION.compare(own, other) <= 0)
+                      ? own
+                      : other);
+          writer.write(Base64.getEncoder().encodeToString(next.bytes().toByteArray()) + "\n");
+          own = next.equals(own) ? readReceipt(ownReader) : own;
+          other = next.equals(other) ? readReceipt(sourceReader) : other;
+        }
+      }
+      DurableFiles.syncFile(merged);
+      DurableFiles.renameFile(merged, getPath());
+    }
+  }
+
   /** Returns the next intact receipt, or null at the end. */
   private static @Nullable SavedReceipt readReceipt(BufferedReader reader) throws IOException {
     for (String line = reader.readLine(); line != null; line = reader.readLine()) {
@@ -261,10 +303,14 @@ public final class ReceiptFile {
   }
 
   private BufferedReader openReader() throws IOException {
-    BufferedReader reader = Files.newBufferedReader(getPath(), StandardCharsets.ISO_8859_1);
+    return openReader(getPath());
+  }
+
+  private static BufferedReader openReader(Path file) throws IOException {
+    BufferedReader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1);
     if (!HEADER.equals(reader.readLine())) {
       reader.close();
-      throw new IOException(getPath() + " does not start with the line " + Names.quote(HEADER));
+      throw new IOException(file + " does not start with the line " + Names.quote(HEADER));
     }
     return reader;
   }

@@ -109,7 +109,7 @@ final class LedgerHistory {
             throw new IncompleteRecordException(
                 "its block with sequence="
                     + sequence
-                    + " is from an expired key set, and leads to no pin. Copy the receipts"
+                    + " is from an expired key set, and leads to no pin. Run `fenceline certificate import-receipts` on the receipts"
                     + " directory in which the keys were replaced");
           }
         };

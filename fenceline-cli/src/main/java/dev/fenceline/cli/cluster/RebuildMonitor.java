@@ -151,14 +151,17 @@ final class RebuildMonitor implements AutoCloseable {
   /** Returns whether 5 replicas of a group have a connection of {@code member}. */
   private static boolean isConnected(Principal member, Map<Principal, ReplicaStatus> statuses) {
     return statuses.entrySet().stream()
-        .filter(
-            entry ->
-                entry.getValue().getPeerVersionsList().stream()
-                    .anyMatch(peer -> peer.getPrincipal() == member.encode()))
+        .filter(entry -> reportsConnection(entry.getValue(), member))
         .collect(Collectors.groupingBy(entry -> entry.getKey().group(), Collectors.counting()))
         .values()
         .stream()
         .anyMatch(count -> count >= Quorums.QUORUM);
+  }
+
+  /** Requires a status with {@code include_peer_versions}. */
+  static boolean reportsConnection(ReplicaStatus status, Principal member) {
+    return status.getPeerVersionsList().stream()
+        .anyMatch(peer -> peer.getPrincipal() == member.encode());
   }
 
   private String readShardCause(ClusterConfig.Member shard) throws InterruptedException {

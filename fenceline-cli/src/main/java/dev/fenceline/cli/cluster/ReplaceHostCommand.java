@@ -17,6 +17,7 @@ import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.ReplacementSteps;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.StatusRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -25,6 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -234,16 +237,36 @@ final class ReplaceHostCommand implements Callable<Integer> {
       }
       if (member.role() == Principal.Role.REPLICA) {
         hasReceiptGap |= checkReplica(session, replacement, member);
-      } else if (session.getConfig().listLedgerShards().contains(member)) {
-        checkStopped(
-            member,
-            MemberPorts.isListening(session.getConfig().getMember(member), CONNECT_TIMEOUT_MS));
+      } else {
+        checkStopped(member, isClientRunning(session, member));
       }
     }
     checkUsage(
         hasReceiptGap == acceptsReceiptGap || members.size() < replacement.members().size(),
         "every receipt that this replacement needs is saved; repeat it without"
             + " --accept-receipt-gap");
+  }
+
+  /** A planner has no port, and a gateway may listen on loopback, so the replicas are asked too. */
+  private static boolean isClientRunning(OperatorSession session, Principal member) {
+    ClusterConfig config = session.getConfig();
+    if (config.listLedgerShards().contains(member)
+        && MemberPorts.isListening(config.getMember(member), CONNECT_TIMEOUT_MS)) {
+      return true;
+    }
+    var request = StatusRequest.newBuilder().setIncludePeerVersions(true).build();
+    List<CompletableFuture<Map<Integer, ReplicaStatus>>> groups =
+        IntStream.range(0, config.groupCount())
+            .mapToObj(group -> session.readStatuses(group, request))
+            .toList();
+    return groups.stream()
+        .map(CompletableFuture::join)
+        .anyMatch(
+            statuses ->
+                statuses.values().stream()
+                        .filter(status -> RebuildMonitor.reportsConnection(status, member))
+                        .count()
+                    >= Quorums.WEAK_QUORUM);
   }
 
   /**

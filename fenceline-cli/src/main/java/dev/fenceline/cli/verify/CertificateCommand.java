@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.admin.receipt.LinkedCertificates;
 import dev.fenceline.admin.receipt.OlderPins;
 import dev.fenceline.admin.receipt.ReceiptDownload;
+import dev.fenceline.admin.receipt.ReceiptFile;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.Failures;
 import dev.fenceline.cli.PrincipalOption;
@@ -18,6 +19,7 @@ import dev.fenceline.protocol.certificate.SignedJson;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.crypto.Ed25519Keyring;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.Certificate;
 import java.io.IOException;
@@ -206,6 +208,32 @@ public final class CertificateCommand {
     if (!failedGroups.isEmpty()) {
       throw new IOException(
           "the receipts of the groups " + failedGroups + " are not saved completely");
+    }
+    return 0;
+  }
+
+  @Command(
+      name = "import-receipts",
+      description = "Add another host's saved receipts to D/receipts. It needs no network.")
+  int importReceipts(
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(paramLabel = "SOURCE", description = "A copy of that host's receipts directory.")
+          Path sourceDirectory)
+      throws IOException {
+    ClusterDirectory directory = directoryOption.open();
+    int fileCount = 0;
+    for (int group = 0; group < directory.getConfig().groupCount(); group++) {
+      var file = new ReceiptFile(directory, group);
+      Path source = sourceDirectory.resolve(file.getPath().getFileName());
+      if (DurableFiles.isPresent(source)) {
+        file.importReceipts(source, PAGE_TIMEOUT);
+        spec.commandLine().getOut().printf("%s has the receipts of %s.%n", file.getPath(), source);
+        fileCount++;
+      }
+    }
+    if (fileCount == 0) {
+      throw new IOException(
+          sourceDirectory + " has no file group-G.txt for a group of this cluster");
     }
     return 0;
   }

@@ -76,6 +76,8 @@ class ReplaceHostIT {
                     || (Files.exists(history) && Files.readString(history).contains("COMMITTED")));
     assertThat(replaceHost(leaderHost, "127.0.0.31").errors()).contains("is running");
     assertThat(replaceHost(LEDGER_HOST, "127.0.0.32").errors()).contains("is running");
+    assertThat(replaceHost(GATEWAY_HOST, "127.0.0.33", "--no-wait").errors())
+        .contains("is running");
 
     hosts.get(leaderHost).kill(hosts.get(leaderHost).listMembers());
     Path oldDisk = Files.move(root.resolve(leaderHost), root.resolve("old-disk"));
