@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -29,8 +30,9 @@ CONSUMER = [
 TIMEOUT_SECONDS = 120
 
 
-def run_fenceline(*arguments: str) -> str:
-    return subprocess.check_output(["bin/fenceline", *arguments, "--directory=cluster"], text=True)
+def run_fenceline(*arguments: str, directory: str = "cluster") -> str:
+    command = ["bin/fenceline", *arguments, f"--directory={directory}"]
+    return subprocess.check_output(command, text=True)
 
 
 def execute_sql(statement: str) -> list[Any]:
@@ -208,6 +210,41 @@ def check_takeover() -> None:
     assert len(ids) == len(set(ids)), "a command ran twice"
 
 
+def check_zone_moves() -> None:
+    """A crane moves back and forth in another cluster, before the consumer starts and beside it."""
+    run_command = partial(run_fenceline, directory="moves")
+    crane, log_path, names = "T01/quay-1/crane", Path("moved-commands.jsonl"), list[str]()
+
+    def commit_command() -> None:
+        names.append(f"step-{len(names)}")
+        effect = {"op": "external_command", "resource": crane, "command": names[-1]}
+        branches = Path("branches.json")
+        branches.write_text(json.dumps({"branches": [{"effects": [effect]}]}))
+        run_command("decision", "commit", "--home=T01/quay-1", f"--name={names[-1]}", str(branches))
+
+    def move_zone(target: int) -> None:
+        run_command("zone", "move", "T01/quay-1", f"--to={target}", "--freeze-timeout-ms=5000")
+        commit_command()
+
+    sizes = ["--groups=2", "--terminals=1", "--coordinators=1", "--consumers=1"]
+    run_command("cluster", "init", *sizes, "--base-port=0")
+    with ExitStack() as stack:
+        stack.callback(run_command, "cluster", "stop")
+        run_command("cluster", "start", "--no-gateway")
+        commit_command()
+        move_zone(1)
+        move_zone(0)
+        run_command("member", "add", "consumer-1", "--groups=0,1")
+        consumer = [*CONSUMER[:-3], "moves/members/consumer-1", "1", "moved.db"]
+        subprocess.check_call([*consumer, "init", "execute-commands"])
+        log = stack.enter_context(log_path.open("w"))
+        stack.callback(stack.enter_context(subprocess.Popen([*consumer, "run"], stdout=log)).kill)
+        move_zone(1)
+        wait_until(lambda: log_path.read_text().count("\n") >= len(names))
+    executed_names = [json.loads(line)["command"] for line in log_path.read_text().splitlines()]
+    assert executed_names == names, f"the commands ran as {executed_names}"
+
+
 def main() -> None:
     subprocess.check_call([*CONSUMER, "init", "execute-commands"])
     check_crashes_under_load()
@@ -216,6 +253,7 @@ def main() -> None:
     check_old_backup()
     check_lost_database()
     check_takeover()
+    check_zone_moves()
     print(f"Saved {count_effects()} effects and ran {len(read_executed_ids())} commands.")
 
 

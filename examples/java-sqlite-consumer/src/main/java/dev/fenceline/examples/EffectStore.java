@@ -167,6 +167,13 @@ final class EffectStore implements AutoCloseable {
     return loadPosition(previous.getGroup()).position();
   }
 
+  /** Waits until the saved position of its group has reached {@code position}. */
+  synchronized void awaitPosition(Position position) throws SQLException, InterruptedException {
+    while (position.isAfter(loadPosition(position.getGroup()).position())) {
+      wait();
+    }
+  }
+
   /** Marks the group's pending commands, and those through {@code head}, as {@code UNKNOWN}. */
   synchronized void skipCommandsThrough(Position head) throws SQLException {
     runTransaction(

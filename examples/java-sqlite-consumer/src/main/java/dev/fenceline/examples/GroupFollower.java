@@ -1,19 +1,34 @@
 package dev.fenceline.examples;
 
 import dev.fenceline.client.delivery.CommandExecutor;
+import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.client.delivery.ZoneMoveEvent;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 
 /** Saves one group's effects, and releases a command once no backup can repeat it. */
 final class GroupFollower {
+  /** Ends a subscription. A handler cannot wait for another group, since all share one thread. */
+  private static final class SealPendingException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    private final transient Position seal;
+
+    SealPendingException(Position seal) {
+      super("a zone has moved here, and its source has not reached the seal at " + seal);
+      this.seal = seal;
+    }
+  }
+
   static final Duration HEAD_TIMEOUT = Duration.ofSeconds(30);
   private static final long ACKNOWLEDGEMENT_INTERVAL_MS = 1_000;
   private static final long RETRY_INTERVAL_MS = 5_000;
@@ -46,6 +61,10 @@ final class GroupFollower {
         subscription.getTermination().get();
       } catch (ExecutionException wrapper) {
         var failure = (DeliveryException) Objects.requireNonNull(wrapper.getCause());
+        if (failure.getCause() instanceof SealPendingException pending) {
+          store.awaitPosition(pending.seal);
+          continue;
+        }
         if (!failure.isRetryable()) {
           throw failure;
         }
@@ -116,7 +135,33 @@ final class GroupFollower {
     verification.countDown();
   }
 
-  private void handleDelivery(Delivery delivery) throws SQLException {
+  /** Saves a moved zone's effects only after those of its source, which keeps them in order. */
+  private void handleDelivery(Delivery delivery) throws SQLException, SealPendingException {
+    List<DeliveredBlock> blocks = delivery.blocks();
+    for (int index = 0; index < blocks.size(); index++) {
+      for (ZoneMoveEvent event : blocks.get(index).listZoneMoves()) {
+        Position seal = event.seal().orElse(null);
+        if (seal != null && isPending(seal)) {
+          if (index > 0) {
+            saveDelivery(
+                new Delivery(blocks.subList(0, index), blocks.get(index - 1).getPosition()));
+          }
+          throw new SealPendingException(seal);
+        }
+      }
+    }
+    saveDelivery(delivery);
+  }
+
+  private boolean isPending(Position seal) throws SQLException {
+    if (!consumer.listGroups().contains(seal.getGroup())) {
+      return false;
+    }
+    store.addGroup(seal.getGroup());
+    return seal.isAfter(store.loadPosition(seal.getGroup()).position());
+  }
+
+  private void saveDelivery(Delivery delivery) throws SQLException {
     store.saveDelivery(delivery);
     acknowledgeUnlessShared(delivery.position());
   }
