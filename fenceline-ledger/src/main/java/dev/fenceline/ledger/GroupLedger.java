@@ -161,6 +161,12 @@ public final class GroupLedger implements Closeable {
     appendEntry(createStepEntry().setRecovery(recovery));
   }
 
+  void inheritRefusals(ByteString packedRefusals) throws IOException {
+    if (!packedRefusals.isEmpty()) {
+      appendEntry(createStepEntry().setInheritedRefusals(packedRefusals));
+    }
+  }
+
   void setAssignment(LedgerAssignment assignment) {
     this.assignment = assignment;
   }

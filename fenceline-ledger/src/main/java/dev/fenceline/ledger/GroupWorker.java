@@ -18,11 +18,13 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.LedgerReply;
+import dev.fenceline.protocol.wire.LedgerResultsQuery;
 import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Refusal;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -81,6 +83,7 @@ final class GroupWorker {
   private final NavigableMap<Long, CompletableFuture<Void>> awaitedBlocks = new TreeMap<>();
 
   private @Nullable ClusterConfig checkedConfig;
+  private long outageRevision = new SecureRandom().nextLong();
   private boolean isClosed;
 
   /** Whether this process has compared its position with the group's acknowledgements. */
@@ -219,12 +222,17 @@ final class GroupWorker {
         && !state.getRecoveries().needsRecovery(state.getUnverifiedRestore());
   }
 
-  /** Replies once the journal has the change, or after a timeout if the outages are shared. */
-  void setOutage(Outage change, Consumer<LedgerReply.Builder> onReply) throws IOException {
+  /**
+   * Replies once the journal has the change, or after a timeout if the outages are shared.
+   *
+   * @param observed the role that the sender has read before, from protocol version 5
+   */
+  void setOutage(
+      Outage change, @Nullable LedgerRole observed, Consumer<LedgerReply.Builder> onReply)
+      throws IOException {
     OutagePublisher publisher = Objects.requireNonNull(outagePublisher);
     if (!publisher.isShared()) {
-      ledger.setOutage(change);
-      onReply.accept(LedgerReply.newBuilder().setStatus(readStatus()));
+      onReply.accept(setLocalOutage(change, observed));
       return;
     }
     GroupState state = ledger.getDurableState();
@@ -238,13 +246,12 @@ final class GroupWorker {
             .completeOnTimeout(null, OutageConfirmation.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     var _ =
         publisher
-            .publishOutages(state.listOutages(), change, applied)
+            .publishChange(state.listOutages(), change, observed, applied)
             .thenComposeAsync(this::awaitBlock, getExecutor())
             .whenComplete(
                 (_, failure) -> {
-                  if (failure != null
-                      && failure.getCause() instanceof IllegalArgumentException cause) {
-                    applied.completeExceptionally(cause);
+                  if (failure != null && failure.getCause() != null) {
+                    applied.completeExceptionally(failure.getCause());
                   }
                   applied.complete(null);
                 });
@@ -254,11 +261,33 @@ final class GroupWorker {
                 submitTask(
                     _ ->
                         onReply.accept(
-                            failure == null
-                                ? LedgerReply.newBuilder().setStatus(readStatus())
-                                : createRefusal(
-                                    ErrorCode.INVALID_ARGUMENT,
-                                    String.valueOf(failure.getMessage())))));
+                            switch (failure) {
+                              case OutagePublisher.OutdatedChangeException _ ->
+                                  LedgerReply.newBuilder().setIsRoleOutdated(true);
+                              case OutagePublisher.OverflowedListException _ ->
+                                  setLocalOutage(change, observed);
+                              case IllegalArgumentException invalid -> createRefusal(invalid);
+                              case null, default ->
+                                  LedgerReply.newBuilder().setStatus(readStatus());
+                            })));
+  }
+
+  /** Changes the journal's outages, which the group's list then follows. */
+  private LedgerReply.Builder setLocalOutage(Outage change, @Nullable LedgerRole observed)
+      throws IOException {
+    if (observed != null && observed.getOutageRevision() != outageRevision) {
+      return LedgerReply.newBuilder().setIsRoleOutdated(true);
+    }
+    if (Objects.requireNonNull(failover).isEnabled()) {
+      try {
+        OutagePublisher.applyChange(group, ledger.getDurableState().listOutages(), change);
+      } catch (IllegalArgumentException invalid) {
+        return createRefusal(invalid);
+      }
+    }
+    ledger.setOutage(change);
+    outageRevision++;
+    return LedgerReply.newBuilder().setStatus(readStatus());
   }
 
   private CompletableFuture<Void> awaitBlock(long sequence) {
@@ -279,7 +308,10 @@ final class GroupWorker {
   LedgerRole readRole() throws IOException {
     GroupState state = ledger.getDurableState();
     Position position = state.getPosition(group);
+    boolean hasRevision =
+        Objects.requireNonNull(environment).config().getProtocolVersion().fencesOutageChanges();
     return Objects.requireNonNull(failover).getRole().toBuilder()
+        .setOutageRevision(hasRevision ? outageRevision : 0)
         .setIsHealthy(
             isVerified
                 && streamError.isEmpty()
@@ -291,7 +323,11 @@ final class GroupWorker {
         .build();
   }
 
-  private static LedgerReply.Builder createRefusal(ErrorCode code, String message) {
+  private static LedgerReply.Builder createRefusal(IllegalArgumentException invalid) {
+    return createRefusal(ErrorCode.INVALID_ARGUMENT, String.valueOf(invalid.getMessage()));
+  }
+
+  static LedgerReply.Builder createRefusal(ErrorCode code, String message) {
     return LedgerReply.newBuilder()
         .setRefusal(Refusal.newBuilder().setCode(code).setMessage(message));
   }
@@ -311,6 +347,26 @@ final class GroupWorker {
           onReply.accept(
               createReply(answer, isStopped || !ledger.getDurableState().isUndelivered(query)));
     }
+  }
+
+  /** Tells a shard that is being recovered what became of the commands that it skips. */
+  void answerQuery(LedgerResultsQuery query, Consumer<LedgerReply.Builder> onReply)
+      throws IOException {
+    GroupState state = ledger.getDurableState();
+    Position position = state.getPosition(group);
+    LedgerReply.Builder refusal =
+        createRefusal(
+            ErrorCode.UNAVAILABLE,
+            "group=%d has not confirmed sequence=%d on this shard"
+                .formatted(group, query.getThroughSequence()));
+    if (!hasCurrentOutages(state)
+        || position.getEpoch() < query.getRestartEpoch()
+        || position.getSequence() < query.getThroughSequence()) {
+      onReply.accept(refusal);
+      return;
+    }
+    LedgerReply.Builder reply = LedgerReply.newBuilder().setResults(state.answerQuery(query));
+    confirmCommands(sequence -> onReply.accept(sequence == 0 ? reply : refusal));
   }
 
   /** Replies when the {@link OutageConfirmation} of the changes so far ends. */
@@ -379,7 +435,7 @@ final class GroupWorker {
         confirmation.startOnce(_ -> CompletableFuture.completedFuture(null));
       } else if (hasCurrentOutages(state)) {
         confirmation.startOnce(
-            timeout -> publisher.publishOutages(state.listOutages(), null, timeout));
+            timeout -> publisher.publishChange(state.listOutages(), null, null, timeout));
       }
       confirmation.onDurablePosition(state.getPosition(group), prepareConfirmation(state));
     }

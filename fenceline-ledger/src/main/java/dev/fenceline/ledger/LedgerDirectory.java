@@ -16,6 +16,8 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerResultsPage;
+import dev.fenceline.protocol.wire.LedgerResultsQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.protocol.wire.Receipt;
@@ -41,13 +43,26 @@ import org.jspecify.annotations.Nullable;
  * commands.
  */
 public final class LedgerDirectory {
+  /** Reads what another shard knows about the commands that a recovery skips. */
+  public interface ResultsReader {
+    /** Returns all pages, or none if no shard answers. */
+    List<LedgerResultsPage> readResults(int group, LedgerResultsQuery query);
+  }
+
   private final ClusterConfig config;
+  private final ResultsReader resultsReader;
   private final Path root;
   private final Principal principal;
   private final List<Integer> groups;
   private final String ownerName;
 
   public LedgerDirectory(ClusterDirectory directory, Principal principal) {
+    this(directory, principal, (_, _) -> List.of());
+  }
+
+  public LedgerDirectory(
+      ClusterDirectory directory, Principal principal, ResultsReader resultsReader) {
+    this.resultsReader = resultsReader;
     this.config = directory.getConfig();
     this.root = directory.getDataDirectory(principal);
     this.principal = principal;
@@ -155,12 +170,23 @@ public final class LedgerDirectory {
           hasOutageList(replicated)
               && precedesOutages(state.getPosition(group), replicated)
               && (request.skipsCommands() || !replicated.getOutages().getIsShared());
+      long throughSequence = request.throughSequence();
+      if (adoptsOutages && request.skipsCommands()) {
+        throughSequence = extendSkip(group, throughSequence, replicated);
+      }
+      List<LedgerResultsPage> pages =
+          request.skipsCommands() && head != null && !head.getIsSuspended()
+              ? readResults(group, Restores.getRestartEpoch(head), throughSequence)
+              : List.of();
+      for (LedgerResultsPage page : pages) {
+        ledger.inheritRefusals(page.getPackedRefusals());
+      }
       ledger.addRecovery(
-          LedgerRecovery.newBuilder()
+          startRecovery(pages)
               .setOutageRestartEpoch(adoptsOutages ? replicated.getRestartEpoch() : 0)
               .setOutageSequence(adoptsOutages ? replicated.getOutages().getSequence() : 0)
               .setSkipsCommands(request.skipsCommands())
-              .setThroughSequence(request.throughSequence())
+              .setThroughSequence(throughSequence)
               .setEndEpoch(head == null ? 0 : head.getEpoch() + 1)
               .setHasLostEntries(!isCopyComplete || state.getRecoveries().hasLostEntries())
               .build());
@@ -179,10 +205,51 @@ public final class LedgerDirectory {
           ledger.setOutage(outage);
         }
       }
+      checkOutageSize(group, state.listOutages(), request.outageChanges());
       for (Outage outage : request.outageChanges()) {
         ledger.setOutage(outage);
       }
       return ledger.getDurableState().getStatus();
+    }
+  }
+
+  /**
+   * Returns the last block to skip for a shard that adopts the list of {@code replicated}. Another
+   * shard judges the commands before the list's block by earlier outages. A sole shard runs them.
+   */
+  private long extendSkip(int group, long throughSequence, FailoverState replicated) {
+    return GroupAssignments.listShards(config, group).size() > 1 && hasOutageList(replicated)
+        ? Math.max(throughSequence, replicated.getOutages().getSequence())
+        : throughSequence;
+  }
+
+  private List<LedgerResultsPage> readResults(int group, long restartEpoch, long throughSequence) {
+    return throughSequence == 0
+        ? List.of()
+        : resultsReader.readResults(
+            group,
+            LedgerResultsQuery.newBuilder()
+                .setRestartEpoch(restartEpoch)
+                .setThroughSequence(throughSequence)
+                .build());
+  }
+
+  /** The last page's summary covers the refusals that were evicted between the pages. */
+  private static LedgerRecovery.Builder startRecovery(List<LedgerResultsPage> pages) {
+    LedgerRecovery.Builder recovery = LedgerRecovery.newBuilder();
+    return pages.isEmpty() ? recovery : recovery.setInheritedResults(pages.getLast().getSummary());
+  }
+
+  private void checkOutageSize(int group, List<Outage> kept, List<Outage> changes)
+      throws IOException {
+    List<Outage> outages = kept;
+    try {
+      for (Outage change :
+          config.getProtocolVersion().hasConsumerFailover() ? changes : List.<Outage>of()) {
+        outages = OutagePublisher.applyChange(group, outages, change);
+      }
+    } catch (IllegalArgumentException exception) {
+      throw new IOException(exception.getMessage(), exception);
     }
   }
 
@@ -234,10 +301,32 @@ public final class LedgerDirectory {
     int group = copy.state().position().getGroup();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
+    Position position = copy.state().position();
+    if (replicated.getRestartEpoch() > copy.state().restartEpoch()) {
+      throw new IOException("group=" + group + " was restored during the copy; repeat the command");
+    }
+    long throughSequence = extendSkip(group, position.getSequence(), replicated);
+    List<LedgerResultsPage> pages =
+        readResults(group, copy.state().restartEpoch(), throughSequence);
     GroupState state =
-        GroupState.fromCopy(copy, GroupAssignments.getAssignment(config, principal, group));
+        GroupState.fromCopy(
+            copy,
+            GroupAssignments.getAssignment(config, principal, group),
+            startRecovery(pages).build());
+    pages.forEach(page -> state.inheritRefusals(page.getPackedRefusals()));
+    if (throughSequence > position.getSequence()) {
+      state.applyEntry(
+          LedgerEntry.newBuilder()
+              .setRecovery(
+                  startRecovery(pages)
+                      .setSkipsCommands(true)
+                      .setThroughSequence(throughSequence)
+                      .setEndEpoch(position.getEpoch() + 1))
+              .build());
+    }
     List<Outage> kept =
         hasOutageList(replicated) ? replicated.getOutages().getOutagesList() : readOutages(group);
+    checkOutageSize(group, kept, outageChanges);
     Stream.concat(kept.stream(), outageChanges.stream())
         .forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
     try {

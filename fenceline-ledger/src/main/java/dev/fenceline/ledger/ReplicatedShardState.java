@@ -31,8 +31,7 @@ public final class ReplicatedShardState {
     }
     FailoverResult result = submitUpdate(consumer, group, FailoverUpdate.newBuilder());
     if (GroupAssignments.listShards(config, group).size() > 1) {
-      checkSharedOutages(group, result.getState());
-      return Optional.of(result);
+      return Optional.of(shareOutages(consumer, group, result));
     }
     long instanceId = new SecureRandom().nextLong() | 1;
     while (result.getState().getInstanceId() != instanceId) {
@@ -56,12 +55,44 @@ public final class ReplicatedShardState {
         result.getAcknowledgedSequence());
   }
 
-  private static void checkSharedOutages(int group, FailoverState state) throws IOException {
+  /** Returns why a shard without a journal cannot know the confirmed outages, if it cannot. */
+  public static Optional<String> describeLostOutages(Optional<FailoverResult> replicated) {
+    if (replicated.isEmpty()) {
+      return Optional.of(
+          "it awaits the acceptance of a restore, or its protocol version is below 4");
+    }
+    FailoverState state = replicated.get().getState();
+    if (state.getOutages().getIsOverflowed()) {
+      return Optional.of("they exceed " + Limits.MAX_OUTAGE_LIST_BYTES + " bytes");
+    }
+    return state.getRestartEpoch() > 0 && !state.hasOutages()
+        ? Optional.of("no shard has stored them since its restore")
+        : Optional.empty();
+  }
+
+  /**
+   * Makes every shard follow the group's list, in case the former sole shard has not done so yet.
+   * Returns the read whose list it has stored again, with the block since which that holds.
+   */
+  private static FailoverResult shareOutages(
+      ConsumerEndpoint consumer, int group, FailoverResult read) throws IOException {
+    FailoverState state = read.getState();
     if (state.getOutages().getIsOverflowed()) {
       throw new IOException(
           "the outages of group=%d exceed %d bytes, so its shards cannot share them; set resources up first"
               .formatted(group, Limits.MAX_OUTAGE_LIST_BYTES));
     }
+    if (!state.hasOutages() || state.getOutages().getIsShared()) {
+      return read;
+    }
+    FailoverResult result =
+        submitUpdate(
+            consumer,
+            group,
+            FailoverUpdate.newBuilder()
+                .setRestartEpoch(state.getRestartEpoch())
+                .setOutages(state.getOutages().toBuilder().setIsShared(true)));
+    return result.getHasReplacedOutages() ? read : shareOutages(consumer, group, result);
   }
 
   private static FailoverResult submitUpdate(

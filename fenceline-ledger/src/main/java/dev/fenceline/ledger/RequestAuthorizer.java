@@ -32,6 +32,8 @@ final class RequestAuthorizer {
               yield false;
             }
             case CONFIRM_OUTAGES -> false;
+            case RESULTS ->
+                GroupAssignments.listShards(config, request.getGroup()).contains(sender);
             case KIND_NOT_SET -> throw new IllegalArgumentException("the request is empty");
           };
       if (!isGranted && !sender.equals(Principal.OPERATOR)) {

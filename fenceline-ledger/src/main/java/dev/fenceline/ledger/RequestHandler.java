@@ -1,8 +1,11 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.storage.JournalView;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -98,15 +101,33 @@ final class RequestHandler {
               }
             });
       }
-      case RESOURCE ->
-          onReply.accept(
-              reply.setResource(ledger.getDurableState().answerQuery(request.getResource())));
+      case RESOURCE -> onReply.accept(readResource(ledger.getDurableState(), request));
+      case RESULTS -> worker.answerQuery(request.getResults(), onReply);
       case COMMAND -> worker.answerQuery(request.getCommand(), onReply);
-      case SET_OUTAGE -> worker.setOutage(request.getSetOutage(), onReply);
+      case SET_OUTAGE ->
+          worker.setOutage(
+              request.getSetOutage(),
+              request.hasObservedRole() ? request.getObservedRole() : null,
+              onReply);
       case CLOCK -> onReply.accept(reply.setRole(worker.readRole()));
       case CONFIRM_OUTAGES -> worker.startOutageConfirmation(onReply);
       default -> onReply.accept(reply.setStatus(worker.readStatus()));
     }
+  }
+
+  /** The pages of a moving zone are consistent only from its activation on. */
+  private LedgerReply.Builder readResource(GroupState state, LedgerRequest request) {
+    ShardMap shardMap = environment.config().getShardMap();
+    ZoneMove move = shardMap.findOpenMove();
+    if (move != null
+        && move.target() == request.getGroup()
+        && shardMap.isMovedBy(request.getResource().getResource(), move)
+        && state.getActivatedMoveId() < move.id()) {
+      return GroupWorker.createRefusal(
+          ErrorCode.ZONE_MOVING,
+          "group=%d has not activated the zone of move=%d".formatted(move.target(), move.id()));
+    }
+    return LedgerReply.newBuilder().setResource(state.answerQuery(request.getResource()));
   }
 
   /** A page of blocks or of times reports no execution, and a restore must not wait for it. */

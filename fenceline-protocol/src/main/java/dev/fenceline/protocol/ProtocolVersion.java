@@ -91,6 +91,21 @@ public enum ProtocolVersion {
     return isAtLeast(V5);
   }
 
+  /** Whether a recovered ledger shard copies the results of earlier commands from another. */
+  public boolean sharesLedgerResults() {
+    return isAtLeast(V5);
+  }
+
+  /** Whether an outage change names the state that its sender has seen. */
+  public boolean fencesOutageChanges() {
+    return isAtLeast(V5);
+  }
+
+  /** Whether the shard of a move's target refuses reads of the zone before its activation. */
+  public boolean refusesImportingZoneInLedger() {
+    return isAtLeast(V5);
+  }
+
   public boolean holdsUndeliveredBlocks() {
     return isAtLeast(V4);
   }

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.protocol.wire.StreamPage;
@@ -59,10 +60,28 @@ public final class ReplicaProbe implements Endpoint {
             environment.scheduler()::execute);
   }
 
-  /** Completes with whether the replica claims to have pruned its first block. */
-  public CompletableFuture<Boolean> readIsPruned(Principal replica) {
-    return readPage(replica, 1)
-        .thenApply(reply -> reply.filter(page -> page.getPrunedSequence() != 0).isPresent());
+  /**
+   * Completes with whether the replica claims to have pruned its first block, or nothing if it
+   * cannot tell.
+   */
+  public CompletableFuture<Optional<Boolean>> readIsPruned(Principal replica) {
+    return readStatus(replica)
+        .thenCompose(
+            status -> {
+              if (status.isEmpty() || status.get().getState() != ReplicaState.ACTIVE) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              // A request for a block that does not exist yet is a long poll.
+              return status.get().getCommittedSequence() == 0
+                  ? CompletableFuture.completedFuture(Optional.of(false))
+                  : readPage(replica, 1)
+                      .thenApply(
+                          reply ->
+                              reply
+                                  .filter(
+                                      page -> !page.hasRefusal() || page.getPrunedSequence() != 0)
+                                  .map(StreamPage::hasRefusal));
+            });
   }
 
   /** Completes with nothing if the replica is silent, or sends an invalid fragment. */

@@ -3,7 +3,6 @@ package dev.fenceline.cli.ledger;
 import dev.fenceline.cli.Failures;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.StateCopier;
-import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.ledger.ReplicatedShardState;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
@@ -13,6 +12,7 @@ import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
@@ -68,15 +68,18 @@ final class CopyStateCommand implements Callable<Integer> {
     StateCopier.Copy copy =
         NettyClients.readState(
             directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT, TIME_QUERY);
-    FailoverResult replicated;
+    Optional<FailoverResult> replicated;
     try (var consumer = NettyClients.openConsumer(directory, options.getShard(), _ -> {})) {
-      replicated =
-          ReplicatedShardState.readState(directory.getConfig(), consumer, group)
-              .orElse(FailoverResult.getDefaultInstance());
+      replicated = ReplicatedShardState.readState(directory.getConfig(), consumer, group);
     }
+    options.checkOutagesKnown(group, replicated);
     List<Outage> outages =
-        new LedgerDirectory(directory, options.getShard())
-            .installCopy(copy, outageChanges, replicated.getState());
+        options
+            .openLedgerDirectory(directory)
+            .installCopy(
+                copy,
+                outageChanges,
+                replicated.orElse(FailoverResult.getDefaultInstance()).getState());
     spec.commandLine()
         .getOut()
         .println(

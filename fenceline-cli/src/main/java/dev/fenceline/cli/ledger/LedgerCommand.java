@@ -42,7 +42,7 @@ public final class LedgerCommand implements Callable<Integer> {
   @Nullable Long recordRetentionSeconds;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.open();
     long retentionSeconds =
         Objects.requireNonNullElse(

@@ -4,7 +4,7 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.ConsumerEndpoint;
 import dev.fenceline.client.stream.HeadKind;
-import dev.fenceline.ledger.LedgerDirectory;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import dev.fenceline.ledger.ReplicatedShardState;
 import dev.fenceline.protocol.Names;
@@ -75,7 +75,7 @@ final class RecoverCommand implements Callable<Integer> {
         ConsumerEndpoint consumer = NettyClients.openConsumer(directory, shard, _ -> {})) {
       for (int group : options.groups) {
         RecoveryRequest request = createRequest(directory, consumer, group);
-        LedgerStatus status = new LedgerDirectory(directory, shard).recoverGroup(group, request);
+        LedgerStatus status = options.openLedgerDirectory(directory).recoverGroup(group, request);
         spec.commandLine()
             .getOut()
             .println(
@@ -84,7 +84,12 @@ final class RecoverCommand implements Callable<Integer> {
                         .createObjectNode()
                         .put("group", group)
                         .put("kept_sequence", status.getSequence())
-                        .put("through_sequence", request.throughSequence())
+                        .put(
+                            "through_sequence",
+                            status.getRecoveriesList().getLast().getThroughSequence())
+                        .put(
+                            "has_peer_results",
+                            status.getRecoveriesList().getLast().hasInheritedResults())
                         .put("skips_commands", request.skipsCommands()),
                     status.getOutagesList()));
       }
@@ -108,6 +113,12 @@ final class RecoverCommand implements Callable<Integer> {
         head == null || head.getIsSuspended()
             ? Optional.empty()
             : ReplicatedShardState.readState(directory.getConfig(), consumer, group);
+    // With several shards, the acceptance of a restore supplies the outages.
+    if (head == null
+        || !head.getIsSuspended()
+        || GroupAssignments.listShards(directory.getConfig(), group).size() < 2) {
+      options.checkOutagesKnown(group, replicated);
+    }
     long lastSequence = head == null ? 0 : head.getSequence();
     if (replicated.isPresent()) {
       long claimedSequence = ReplicatedShardState.getLastClaimedSequence(replicated.get());

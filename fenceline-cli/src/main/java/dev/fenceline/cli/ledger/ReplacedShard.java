@@ -12,10 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 
 /**
@@ -24,6 +28,10 @@ import picocli.CommandLine;
  */
 public final class ReplacedShard {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration QUORUM_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplacedShard.class);
 
   private ReplacedShard() {}
 
@@ -35,7 +43,8 @@ public final class ReplacedShard {
   /**
    * Recovers each group without a journal, and deletes the marker. A failed call can be repeated.
    */
-  static void recoverIfMarked(ClusterDirectory directory, Principal shard) throws IOException {
+  static void recoverIfMarked(ClusterDirectory directory, Principal shard)
+      throws IOException, InterruptedException {
     Path marker = getMarker(directory, shard);
     if (!Files.exists(marker)) {
       return;
@@ -53,25 +62,49 @@ public final class ReplacedShard {
                   "--index=" + shard.index(),
                   "--group=" + group));
       if (isPruned(directory, shard, group)) {
-        CommandLine.populateCommand(new CopyStateCommand(), arguments.toArray(String[]::new))
-            .call();
+        var copy =
+            CommandLine.populateCommand(new CopyStateCommand(), arguments.toArray(String[]::new));
+        copy.options.isUnattended = true;
+        copy.call();
       } else {
         arguments.add("--commands=skip");
-        CommandLine.populateCommand(new RecoverCommand(), arguments.toArray(String[]::new)).call();
+        var recovery =
+            CommandLine.populateCommand(new RecoverCommand(), arguments.toArray(String[]::new));
+        recovery.options.isUnattended = true;
+        recovery.call();
       }
     }
     Files.delete(marker);
     DurableFiles.syncFile(Objects.requireNonNull(marker.getParent()));
   }
 
-  private static boolean isPruned(ClusterDirectory directory, Principal shard, int group) {
+  /** Waits until enough replicas agree, since hosts start in any order. */
+  private static boolean isPruned(ClusterDirectory directory, Principal shard, int group)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + QUORUM_TIMEOUT.toNanos();
     try (var node = new NettyNode(directory, shard)) {
       ReplicaProbe probe = node.start(environment -> new ReplicaProbe(environment, PROBE_TIMEOUT));
-      List<CompletableFuture<Boolean>> replies =
-          IntStream.range(0, Quorums.GROUP_SIZE)
-              .mapToObj(index -> probe.readIsPruned(Principal.ofReplica(group, index)))
-              .toList();
-      return replies.stream().filter(CompletableFuture::join).count() >= Quorums.WEAK_QUORUM;
+      while (true) {
+        List<CompletableFuture<Optional<Boolean>>> replies =
+            IntStream.range(0, Quorums.GROUP_SIZE)
+                .mapToObj(index -> probe.readIsPruned(Principal.ofReplica(group, index)))
+                .toList();
+        List<Boolean> answers = replies.stream().flatMap(reply -> reply.join().stream()).toList();
+        if (Collections.frequency(answers, true) >= Quorums.WEAK_QUORUM) {
+          return true;
+        }
+        if (Collections.frequency(answers, false) >= Quorums.QUORUM) {
+          return false;
+        }
+        String problem =
+            "only %d replicas of group=%d have told whether its first block is pruned"
+                .formatted(answers.size(), group);
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(problem + "; start the shard again once the group has a quorum");
+        }
+        LOGGER.warn("Waiting: {}", problem);
+        Thread.sleep(RETRY_INTERVAL);
+      }
     }
   }
 

@@ -3,16 +3,21 @@ package dev.fenceline.cli.ledger;
 import dev.fenceline.cli.DirectoryOption;
 import dev.fenceline.cli.ProcessFile;
 import dev.fenceline.ledger.GroupAssignments;
+import dev.fenceline.ledger.LedgerDirectory;
+import dev.fenceline.ledger.PeerResults;
+import dev.fenceline.ledger.ReplicatedShardState;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.Outage;
 import dev.fenceline.transport.NettyNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -55,6 +60,27 @@ final class StoppedShardOptions {
       paramLabel = "RESOURCE",
       description = "A resource whose outage in the shard's data has ended.")
   List<String> upResources = List.of();
+
+  /** Set for a replaced host, where no operator checks the resulting outages. */
+  boolean isUnattended;
+
+  /** Throws if an unattended recovery would run commands on resources that may be down. */
+  void checkOutagesKnown(int group, Optional<FailoverResult> replicated) throws IOException {
+    Optional<String> cause = ReplicatedShardState.describeLostOutages(replicated);
+    if (isUnattended && cause.isPresent()) {
+      throw new IOException(
+          "group=%d has no list of the resources that are down, because %s. Run `fenceline external %s --directory D --index %d --group %1$d` with a `--set-down` for each of them, and start the shard again"
+              .formatted(
+                  group,
+                  cause.get(),
+                  spec.name().equals("recover") ? "recover --commands skip" : spec.name(),
+                  index));
+    }
+  }
+
+  LedgerDirectory openLedgerDirectory(ClusterDirectory directory) {
+    return new LedgerDirectory(directory, getShard(), new PeerResults(directory, getShard()));
+  }
 
   Principal getShard() {
     return Principal.ofConsumer(index);

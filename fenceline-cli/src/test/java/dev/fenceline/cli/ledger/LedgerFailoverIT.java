@@ -2,6 +2,7 @@ package dev.fenceline.cli.ledger;
 
 import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.cli.CommandResult;
@@ -14,13 +15,17 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.client.delivery.CommandExecutor;
 import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.ledger.GroupLedger;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.LedgerRole;
+import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +33,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real shards and a real group. The active shard is destroyed with its disk. */
 final class LedgerFailoverIT {
@@ -183,6 +190,65 @@ final class LedgerFailoverIT {
                   .getReason())
           .isEqualTo("hoist fault");
     }
+  }
+
+  @Test
+  void confirmsOnlyOutagesThatTheGroupCanStore() throws Exception {
+    startCluster("--no-ledger-standbys");
+    Principal shard = Principal.ofConsumer(0);
+    String reason = "x".repeat(Limits.MAX_TEXT_BYTES);
+    // Release 0.3.0 has let a sole shard's outages exceed the limit.
+    int outageCount = Limits.MAX_OUTAGE_LIST_BYTES / reason.length() + 1;
+    cluster.stopMember(shard);
+    Path journal = directory.getDataDirectory(shard).resolve("group-0");
+    try (var offline =
+        new GroupLedger(journal, 0, new GroupLedger.Options(TIMEOUT), Runnable::run)) {
+      for (int index = 0; index < outageCount; index++) {
+        offline.setOutage(
+            Outage.newBuilder()
+                .setResource(CRANE + index)
+                .setIsDown(true)
+                .setReason(reason)
+                .build());
+      }
+    }
+    cluster.start(List.of(shard));
+    assertThatThrownBy(ledger.setOutage(BROKEN_CRANE, true, "hoist fault")::join)
+        .hasMessageContaining("would exceed");
+    ledger.setOutage(CRANE + --outageCount, false, "").join();
+
+    cluster.killMember(shard);
+    Path saved = Files.move(journal, root.resolve("saved"));
+    ReplacedShard.writeMarker(directory, shard);
+    assertThatThrownBy(() -> ReplacedShard.recoverIfMarked(directory, shard))
+        .hasMessageContaining("has no list of the resources that are down");
+    Files.move(saved, journal);
+    cluster.start(List.of(shard));
+
+    runCommand("member", "add", "consumer-1", "--directory", root, "--groups=0", "--port=1")
+        .getOutput();
+    await().atMost(TIMEOUT).until(() -> ledger.readStatus(shard, 0).join().hasRole());
+    while (ledger.readStatus(shard, 0).join().getSerializedSize()
+        > Limits.MAX_OUTAGE_LIST_BYTES - reason.length()) {
+      ledger.setOutage(CRANE + --outageCount, false, "").join();
+    }
+    ledger.setOutage(BROKEN_CRANE, true, "hoist fault").join();
+    destroyShard(shard);
+    recoverShard(shard);
+    assertThat(ledger.readStatus(shard, 0).join().getOutagesList()).hasSize(outageCount + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--ledger-standbys", "--no-ledger-standbys"})
+  void ignoresASetUpThatArrivesAfterALaterSetDown(String option) throws Exception {
+    startCluster(option);
+    ledger.setOutage(CRANE, true, "hoist fault").join();
+    try (var sender = new DelayedOutageSender(directory, Principal.ofConsumer(0))) {
+      ledger.setOutage(CRANE, true, "hoist fault").join();
+
+      assertThat(sender.sendSetUp(CRANE).getIsRoleOutdated()).isTrue();
+    }
+    assertThat(awaitState(commitCommand(CRANE), CRANE)).isEqualTo(CommandState.COMMAND_REFUSED);
   }
 
   private void startCluster(String option) throws IOException, InterruptedException {

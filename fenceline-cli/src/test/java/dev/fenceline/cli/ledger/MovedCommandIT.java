@@ -1,6 +1,7 @@
 package dev.fenceline.cli.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.cli.CommandResult;
@@ -15,14 +16,18 @@ import dev.fenceline.client.delivery.CommandExecutor;
 import dev.fenceline.client.delivery.CommandId;
 import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.delivery.FencingToken;
+import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.ResourceQuery;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -73,13 +78,20 @@ final class MovedCommandIT {
   private CommandExecutor executor;
 
   @BeforeAll
-  void startCluster(@TempDir Path directory) throws Exception {
+  void startCluster(@TempDir Path directory, @TempDir Path copies) throws Exception {
     root = directory;
     runCommand(
-            "cluster init --groups=2 --terminals=1 --coordinators=1 --consumers=1 --application-consumers=1 --base-port=0 --set=min_free_disk_bytes=0")
+            "cluster init --groups=2 --terminals=2 --coordinators=2 --grant=1=T01 --consumers=1 --application-consumers=1 --base-port=0 --set=min_free_disk_bytes=0")
         .getOutput();
-    initialDirectory = ClusterDirectory.open(root);
-    cluster = new LocalCluster(initialDirectory);
+    // A client of the operator's directory would read each change from its cluster file.
+    Path copy = copies.resolve("cluster");
+    try (var paths = Files.walk(root)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(root.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    initialDirectory = ClusterDirectory.open(copy);
+    cluster = new LocalCluster(ClusterDirectory.open(root));
     cluster.startWithoutGateway();
     planner = FencelineClient.open(root, PLANNER, ClientOptions.DEFAULTS.withTimeout(TIMEOUT));
     startExecutor();
@@ -162,6 +174,28 @@ final class MovedCommandIT {
     runCommand("decision abort" + decision).getOutput();
 
     assertThat(runCommand(lookup).errors()).contains("none of its commands has run");
+  }
+
+  @Test
+  void readsAMovingResourceWithOneTerminalsGrant() throws Exception {
+    String crane = "T01/open-1/crane";
+    commitCommands("open", crane);
+    awaitClaim("open", crane);
+    int target = 1 - planner.getConfig().getGroup(crane);
+    // The seal waits for this consumer, so the move stays open.
+    executor.close();
+    commitCommands("unfinished", crane);
+    assertThat(runCommand("zone move T01/open-1 --timeout-ms=5000 --to=" + target).exitCode())
+        .isOne();
+    try (var ledger = new LedgerClient(initialDirectory, Principal.ofCoordinator(1), TIMEOUT)) {
+      var query = ResourceQuery.newBuilder().setResource(crane).build();
+      await().atMost(TIMEOUT).until(() -> ledger.readResource(query).join().getVersion() == 2);
+      assertThatThrownBy(() -> StateCopy.readState(root, Principal.OPERATOR, target, TIMEOUT))
+          .hasMessageContaining("--cancel");
+    } finally {
+      runCommand("zone move T01/open-1 --cancel").getOutput();
+      startExecutor();
+    }
   }
 
   /** Runs last, since the added shard never starts and would block a move. */

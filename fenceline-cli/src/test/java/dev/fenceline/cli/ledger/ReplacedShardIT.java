@@ -16,6 +16,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +63,13 @@ class ReplacedShardIT {
       destroyShard(cluster);
 
       ReplacedShard.writeMarker(cluster.getDirectory(), SHARD);
+      // Silent replicas are no evidence that the first block exists.
+      List<Principal> replicas = client.getConfig().getPrincipals(Principal.Role.REPLICA);
+      cluster.stop(replicas);
+      cluster.startMember(SHARD);
+      Path log = root.resolve("logs").resolve(SHARD + ".log");
+      await().atMost(TIMEOUT).until(() -> Files.readString(log).contains("only 0 replicas"));
+      cluster.start(replicas);
       cluster.start(List.of(SHARD));
 
       postLedgerLine(client);

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both shards of a group lose their disks in turn, and both are healthy in between. */
 final class ReplacedShardPairIT {
@@ -77,9 +76,6 @@ final class ReplacedShardPairIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new shard gets its state from the replicas, which lack the ledger's results",
-      withExceptions = AssertionError.class)
   void keepsTheResultOfAnEarlierCommand() {
     assertThat(readCommandState()).isEqualTo(CommandState.COMMAND_EXECUTED);
   }

@@ -69,7 +69,7 @@ public final class CommandPacker {
   }
 
   /** The commands share their decisions, resources and reasons in the heap. */
-  private static List<CommandRefusal> unpackCommands(ByteString bytes) {
+  public static List<CommandRefusal> unpackCommands(ByteString bytes) {
     PackedCommands packed;
     try {
       packed = PackedCommands.parseFrom(bytes);

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ShardMap;
@@ -28,6 +29,8 @@ import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerReply;
 import dev.fenceline.protocol.wire.LedgerRequest;
+import dev.fenceline.protocol.wire.LedgerResultsPage;
+import dev.fenceline.protocol.wire.LedgerResultsQuery;
 import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.LedgerStatusQuery;
@@ -39,6 +42,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -219,6 +223,14 @@ public final class LedgerClient implements AutoCloseable {
     if (move == null || owners.size() == 1 || !isConsumed(move.target())) {
       return CompletableFuture.completedFuture(answer);
     }
+    if (getConfig().getProtocolVersion().refusesImportingZoneInLedger()) {
+      return readResource(move.target(), query)
+          .exceptionallyCompose(
+              failure ->
+                  failure.getCause() instanceof RefusalException
+                      ? CompletableFuture.completedFuture(answer)
+                      : CompletableFuture.failedFuture(failure));
+    }
     return readStatus(move.target())
         .thenCompose(
             status ->
@@ -354,13 +366,36 @@ public final class LedgerClient implements AutoCloseable {
   CompletableFuture<LedgerStatus> setOutage(int group, Outage outage) {
     LedgerRequest.Builder confirmation =
         LedgerRequest.newBuilder().setConfirmOutages(LedgerStatusQuery.getDefaultInstance());
-    LedgerRequest.Builder change = LedgerRequest.newBuilder().setSetOutage(outage);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     return selectShard(group)
         .thenCompose(
             shard ->
-                sendToShard(shard, group, change, timeout)
+                sendOutageChange(shard, group, outage, deadlineNanos)
                     .thenCompose(unused -> sendToShard(shard, group, confirmation, timeout)))
         .thenCompose(reply -> checkConfirmation(group, outage, reply.getStatus()));
+  }
+
+  /** Only this call repeats a change, so a copy that outlives it cannot undo a later change. */
+  private CompletableFuture<LedgerReply> sendOutageChange(
+      Principal shard, int group, Outage outage, long deadlineNanos) {
+    LedgerRequest.Builder change = LedgerRequest.newBuilder().setSetOutage(outage);
+    // A stale cluster file has an earlier version until the shard has answered once.
+    boolean includesRole = getConfig().getProtocolVersion().fencesOutageChanges();
+    return sendToShard(shard, group, ShardSelector.createRoleRequest(includesRole), timeout)
+        .thenCompose(
+            observed -> {
+              if (!getConfig().getProtocolVersion().fencesOutageChanges()) {
+                return sendToShard(shard, group, change, timeout);
+              }
+              return includesRole
+                  ? sendToShard(shard, group, change.setObservedRole(observed.getRole()), timeout)
+                  : sendOutageChange(shard, group, outage, deadlineNanos);
+            })
+        .thenCompose(
+            reply ->
+                reply.getIsRoleOutdated() && mayRetry(deadlineNanos)
+                    ? sendOutageChange(shard, group, outage, deadlineNanos)
+                    : CompletableFuture.completedFuture(reply));
   }
 
   private static CompletableFuture<LedgerStatus> checkConfirmation(
@@ -383,6 +418,31 @@ public final class LedgerClient implements AutoCloseable {
                   .formatted(isDown, group)));
     }
     return CompletableFuture.completedFuture(status);
+  }
+
+  /**
+   * As a shard of {@code group}, reads all pages of {@code query} from {@code peer}. It fails after
+   * a short timeout if that shard does not answer at all.
+   */
+  public CompletableFuture<List<LedgerResultsPage>> readResults(
+      Principal peer, int group, LedgerResultsQuery query) {
+    return sendToShard(
+            peer, group, ShardSelector.createRoleRequest(false), ATTEMPT_TIMEOUT.multipliedBy(2))
+        .thenCompose(unused -> readResults(peer, group, query, new ArrayList<>()));
+  }
+
+  private CompletableFuture<List<LedgerResultsPage>> readResults(
+      Principal peer, int group, LedgerResultsQuery query, List<LedgerResultsPage> pages) {
+    return sendToShard(peer, group, LedgerRequest.newBuilder().setResults(query), timeout)
+        .thenCompose(
+            reply -> {
+              pages.add(reply.getResults());
+              long next = reply.getResults().getNextTimestamp();
+              return next == 0
+                  ? CompletableFuture.completedFuture(pages)
+                  : readResults(
+                      peer, group, query.toBuilder().setAfterTimestamp(next).build(), pages);
+            });
   }
 
   /** Returns a page that has all entries of its last sequence. */

@@ -81,11 +81,9 @@ final class ShardSelector {
     Map<Principal, LedgerRole> roles = new ConcurrentHashMap<>();
     List<CompletableFuture<?>> probes = new ArrayList<>();
     for (Principal shard : listShards(group)) {
-      LedgerRequest.Builder request =
-          LedgerRequest.newBuilder().setClock(LedgerClockQuery.newBuilder().setIncludesRole(true));
       probes.add(
           sender
-              .sendRequest(shard, group, request, timeout)
+              .sendRequest(shard, group, createRoleRequest(true), timeout)
               .thenAccept(
                   reply -> {
                     LedgerRole role =
@@ -96,6 +94,12 @@ final class ShardSelector {
     }
     return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
         .handle((result, failure) -> roles);
+  }
+
+  /** Before protocol version 4, {@code includesRole} must be false. */
+  static LedgerRequest.Builder createRoleRequest(boolean includesRole) {
+    return LedgerRequest.newBuilder()
+        .setClock(LedgerClockQuery.newBuilder().setIncludesRole(includesRole));
   }
 
   private static Optional<Principal> findHighest(

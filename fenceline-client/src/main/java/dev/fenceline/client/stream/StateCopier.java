@@ -11,6 +11,7 @@ import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.StateCopy;
+import dev.fenceline.client.internal.group.ZoneRouter;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
@@ -274,6 +275,15 @@ public final class StateCopier {
     return runQuery(
             Query.newBuilder()
                 .setResourceList(ResourceListQuery.newBuilder().setAfterResource(afterName)))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    ZoneRouter.isMoveFailure(failure)
+                        ? new DeliveryException(
+                            DeliveryException.Code.UNAVAILABLE,
+                            group,
+                            "a zone is moving into the group, so its state cannot be copied. If that move waits for this consumer, end it with `fenceline zone move ZONE --cancel`, repeat the copy, and then move the zone again")
+                        : failure))
         .join()
         .getResourceList()
         .getResourcesList();

@@ -17,10 +17,13 @@ import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.FailoverState;
+import dev.fenceline.protocol.wire.InheritedResults;
 import dev.fenceline.protocol.wire.LedgerAssignment;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerEntryOrBuilder;
 import dev.fenceline.protocol.wire.LedgerRecovery;
+import dev.fenceline.protocol.wire.LedgerResultsPage;
+import dev.fenceline.protocol.wire.LedgerResultsQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.LedgerStatusOrBuilder;
 import dev.fenceline.protocol.wire.Outage;
@@ -35,10 +38,13 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The service's state for one group: a deterministic function of the journal's entries. */
@@ -48,6 +54,7 @@ public final class GroupState implements AutoCloseable {
   private static final int MAX_VIOLATION_MESSAGES = 16;
   private static final int PREFETCHED_BRANCH_COUNT = 12;
   private static final int MAX_REFUSALS = 65_536;
+  private static final int RESULTS_PAGE_BYTES = 256 << 10;
 
   private final ResourceMap resourceMap;
   private final ResourceTable resources;
@@ -79,6 +86,12 @@ public final class GroupState implements AutoCloseable {
 
   /** Starts at {@code copy}. The state of each command that it may include is unknown. */
   public static GroupState fromCopy(StateCopier.Copy source, LedgerAssignment assignment) {
+    return fromCopy(source, assignment, LedgerRecovery.getDefaultInstance());
+  }
+
+  /** Adds {@code inherited}, which has no other field than the results of another shard. */
+  public static GroupState fromCopy(
+      StateCopier.Copy source, LedgerAssignment assignment, LedgerRecovery inherited) {
     StateCopy copy = source.state();
     GroupState state = new GroupState();
     state.status.setAssignment(assignment);
@@ -88,7 +101,7 @@ public final class GroupState implements AutoCloseable {
       state.status.getZoneImportBuilder().setActivatedMoveId(copy.activatedMoveId());
     }
     state.recoveries.addRecovery(
-        LedgerRecovery.newBuilder()
+        inherited.toBuilder()
             .setThroughSequence(copy.position().getSequence())
             .setSkipsCommands(true)
             .setIsComplete(true)
@@ -131,7 +144,12 @@ public final class GroupState implements AutoCloseable {
       recoveries.addRecovery(entry.getRecovery());
       return entry;
     }
+    if (!entry.getInheritedRefusals().isEmpty()) {
+      inheritRefusals(entry.getInheritedRefusals());
+      return entry;
+    }
     if (entry.hasRewind()) {
+      recoveries.onRewind(entry.getRewind().getSequence());
       // A journal from before a restore runs no command of the lost history without a recovery.
       status.setRewind(entry.getRewind()).clearFirstUnconfirmedSequence();
       return entry;
@@ -251,6 +269,10 @@ public final class GroupState implements AutoCloseable {
         .build();
   }
 
+  public int getActivatedMoveId() {
+    return status.getZoneImport().getActivatedMoveId();
+  }
+
   public long getViolationCount() {
     return status.getViolationCount();
   }
@@ -267,17 +289,26 @@ public final class GroupState implements AutoCloseable {
   }
 
   public CommandAnswer answerQuery(CommandQuery query) {
-    List<CommandRefusal> matches =
+    List<CommandRefusal> refusedCommands =
         refusals.stream()
             .filter(refusal -> refusal.getResource().equals(query.getResource()))
             .filter(refusal -> refusal.getDecision().equals(query.getDecision()))
+            .toList();
+    // A refusal that is inherited from a shard which was ahead is repeated by its delivery.
+    List<CommandRefusal> matches =
+        refusedCommands.stream()
+            .filter(
+                refusal -> refusal.getRefusedAtUs() == refusedCommands.getFirst().getRefusedAtUs())
             .toList();
     CommitPosition commit = new CommitPosition(query.getCommitTimestamp(), query.getDecision());
     CommandState state;
     if (!matches.isEmpty()) {
       state = CommandState.COMMAND_REFUSED;
     } else if (mayBeSkipped(query)) {
-      state = CommandState.COMMAND_UNKNOWN;
+      state =
+          mayBeRestored(query) || isUnseen(query)
+              ? CommandState.COMMAND_UNKNOWN
+              : recoveries.findInheritedState(query, evictedRefusalTimestamp);
     } else if (isUndelivered(query)) {
       state =
           recoveries.isSkippingCommands() || mayBeRestored(query)
@@ -295,8 +326,55 @@ public final class GroupState implements AutoCloseable {
   private boolean mayBeSkipped(CommandQuery query) {
     boolean followsSkips = recoveries.followsEverySkip(query.getSequence());
     return (recoveries.mayBeSkipped(query) && (!followsSkips || mayBeRestored(query)))
-        || status.getUnseenCommandsList().stream()
-            .anyMatch(unseen -> containsTimestamp(unseen, query.getCommitTimestamp()));
+        || isUnseen(query);
+  }
+
+  private boolean isUnseen(CommandQuery query) {
+    return status.getUnseenCommandsList().stream()
+        .anyMatch(unseen -> containsTimestamp(unseen, query.getCommitTimestamp()));
+  }
+
+  /** Requires that the position has reached the query's block. */
+  public LedgerResultsPage answerQuery(LedgerResultsQuery query) {
+    InheritedResults.Builder summary =
+        InheritedResults.newBuilder()
+            .setThroughSequence(query.getThroughSequence())
+            .setEvictedRefusalTimestamp(evictedRefusalTimestamp);
+    recoveries.addUnknownResults(summary, status.getUnverifiedRestore());
+    for (UnseenCommands unseen : status.getUnseenCommandsList()) {
+      Recoveries.addUnknownRange(summary, unseen.getMinTimestamp(), unseen.getMaxTimestamp());
+    }
+    LedgerResultsPage.Builder page = LedgerResultsPage.newBuilder().setSummary(summary);
+    var packer = new CommandPacker();
+    long byteCount = 0;
+    long lastTimestamp = 0;
+    for (CommandRefusal refusal :
+        refusals.stream()
+            .filter(refusal -> refusal.getCommitTimestamp() > query.getAfterTimestamp())
+            .sorted(Comparator.comparingLong(CommandRefusal::getCommitTimestamp))
+            .toList()) {
+      if (byteCount >= RESULTS_PAGE_BYTES && refusal.getCommitTimestamp() > lastTimestamp) {
+        page.setNextTimestamp(lastTimestamp);
+        break;
+      }
+      packer.addCommand(refusal);
+      byteCount += refusal.getSerializedSize();
+      lastTimestamp = refusal.getCommitTimestamp();
+    }
+    return page.setPackedRefusals(packer.encodeCommands()).build();
+  }
+
+  /** Omits the commands whose refusals the state already has. */
+  public void inheritRefusals(ByteString packedRefusals) {
+    Set<List<Object>> knownKeys =
+        refusals.stream().map(GroupState::createRefusalKey).collect(Collectors.toSet());
+    CommandPacker.unpackCommands(packedRefusals).stream()
+        .filter(refusal -> !knownKeys.contains(createRefusalKey(refusal)))
+        .forEach(this::addRefusal);
+  }
+
+  private static List<Object> createRefusalKey(CommandRefusal refusal) {
+    return List.of(refusal.getDecision(), refusal.getResource());
   }
 
   /** Returns whether a restore makes the shard skip the command, or ask about it. */
@@ -539,6 +617,10 @@ public final class GroupState implements AutoCloseable {
             .build();
     refusedCommands.addCommand(refusal);
     status.setRefusedCommandCount(status.getRefusedCommandCount() + 1);
+    addRefusal(refusal);
+  }
+
+  private void addRefusal(CommandRefusal refusal) {
     refusals.addLast(refusal);
     if (refusals.size() > MAX_REFUSALS) {
       evictedRefusalTimestamp =

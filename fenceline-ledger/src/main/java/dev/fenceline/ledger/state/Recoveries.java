@@ -4,8 +4,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.CommandQuery;
+import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.FailoverState;
+import dev.fenceline.protocol.wire.InheritedResults;
 import dev.fenceline.protocol.wire.LedgerEntry;
 import dev.fenceline.protocol.wire.LedgerRecovery;
 import dev.fenceline.protocol.wire.Receipt;
@@ -162,9 +164,87 @@ public final class Recoveries {
     return recoveries.stream()
         .anyMatch(
             recovery ->
-                (query.getCommitTimestamp() >= recovery.getMinSkippedTimestamp()
-                        && query.getCommitTimestamp() <= recovery.getMaxSkippedTimestamp())
+                isInRange(recovery, query)
                     || recovery.getSkippedFingerprintsList().contains(fingerprint));
+  }
+
+  private static boolean isInRange(LedgerRecovery.Builder recovery, CommandQuery query) {
+    return query.getCommitTimestamp() >= recovery.getMinSkippedTimestamp()
+        && query.getCommitTimestamp() <= recovery.getMaxSkippedTimestamp();
+  }
+
+  /**
+   * Returns what another shard has told about a skipped command without a kept refusal.
+   *
+   * @param evictedRefusalTimestamp that of this shard, which keeps the inherited refusals
+   */
+  CommandState findInheritedState(CommandQuery query, long evictedRefusalTimestamp) {
+    long timestamp = query.getCommitTimestamp();
+    for (LedgerRecovery.Builder recovery : recoveries) {
+      InheritedResults results = recovery.getInheritedResults();
+      if (isInRange(recovery, query)
+          && query.getSequence() > 0
+          && query.getSequence() <= results.getThroughSequence()
+          && results.getUnknownRangesList().stream()
+              .noneMatch(
+                  range ->
+                      timestamp >= range.getMinTimestamp()
+                          && timestamp <= range.getMaxTimestamp())) {
+        return timestamp <= Math.max(evictedRefusalTimestamp, results.getEvictedRefusalTimestamp())
+            ? CommandState.COMMAND_EXPIRED
+            : CommandState.COMMAND_EXECUTED;
+      }
+    }
+    return CommandState.COMMAND_UNKNOWN;
+  }
+
+  /** Makes {@code summary} cover each skipped command whose result no other shard has told. */
+  void addUnknownResults(InheritedResults.Builder summary, UnverifiedRestore restore) {
+    // A restore makes a shard skip commands after the last block of its recovery too.
+    long maxRestoredTimestamp =
+        Math.max(
+            Math.max(restore.getMaxSkippedTimestamp(), restore.getMaxReservedTimestamp()),
+            restore.getRestartEpoch() == 0 ? 0 : RestoredCommits.ofRestore(restore).maxTimestamp());
+    for (LedgerRecovery.Builder recovery : recoveries) {
+      InheritedResults inherited = recovery.getInheritedResults();
+      long maxTimestamp = recovery.getMaxSkippedTimestamp();
+      if (recovery.hasInheritedResults()
+          && inherited.getThroughSequence() >= recovery.getThroughSequence()) {
+        maxTimestamp = Math.min(maxTimestamp, maxRestoredTimestamp);
+      }
+      addUnknownRange(summary, recovery.getMinSkippedTimestamp(), maxTimestamp);
+      if (recovery.getSkippedFingerprintsCount() > 0) {
+        addUnknownRange(summary, 0, maxRestoredTimestamp);
+      }
+      inherited
+          .getUnknownRangesList()
+          .forEach(
+              range -> addUnknownRange(summary, range.getMinTimestamp(), range.getMaxTimestamp()));
+      summary.setEvictedRefusalTimestamp(
+          Math.max(summary.getEvictedRefusalTimestamp(), inherited.getEvictedRefusalTimestamp()));
+    }
+  }
+
+  static void addUnknownRange(
+      InheritedResults.Builder summary, long minTimestamp, long maxTimestamp) {
+    var range =
+        InheritedResults.TimestampRange.newBuilder()
+            .setMinTimestamp(minTimestamp)
+            .setMaxTimestamp(maxTimestamp)
+            .build();
+    if (maxTimestamp >= Math.max(1, minTimestamp)
+        && !summary.getUnknownRangesList().contains(range)) {
+      summary.addUnknownRanges(range);
+    }
+  }
+
+  /** A restore gives the sequences after {@code keptSequence} to other blocks. */
+  void onRewind(long keptSequence) {
+    for (LedgerRecovery.Builder recovery : recoveries) {
+      if (recovery.getInheritedResults().getThroughSequence() > keptSequence) {
+        recovery.getInheritedResultsBuilder().setThroughSequence(keptSequence);
+      }
+    }
   }
 
   /** Returns whether the block {@code sequence} follows the last block of every skip. */
