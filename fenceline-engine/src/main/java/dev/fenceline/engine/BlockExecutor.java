@@ -32,6 +32,7 @@ import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ConsumerAcknowledgement;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.OrderedRead;
 import dev.fenceline.protocol.wire.ReadResult;
 import dev.fenceline.protocol.wire.ReasonCode;
@@ -354,11 +355,11 @@ final class BlockExecutor {
 
   /** Returns Acknowledged.membership_generation for {@code request}, which has been executed. */
   private int getDeclaredGeneration(Request request) {
-    return request.hasMembershipChange()
-            && state.groupConfig != null
-            && MembershipLog.parseChange(request.getMembershipChange())
-                .getMember()
-                .getHoldsUndeliveredBlocks()
+    if (!request.hasMembershipChange() || state.groupConfig == null) {
+      return 0;
+    }
+    MemberChange change = MembershipLog.parseChange(request.getMembershipChange()).getMember();
+    return change.getHoldsUndeliveredBlocks() || change.getDiscardsUndeliveredBlocks()
         ? state.groupConfig.getGeneration()
         : 0;
   }

@@ -118,6 +118,11 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  /** Late certificates, the commits of moved zones, and shards that leave without a hold. */
+  public boolean usesEveryRestoreSource() {
+    return isAtLeast(V5);
+  }
+
   public boolean addsGroups() {
     return isAtLeast(V4);
   }

@@ -78,6 +78,9 @@ final class CertifiedChain {
   /** By move id, the seals with which the chain activates a zone. */
   private final Map<Integer, ZoneSeal> activatedSeals = new HashMap<>();
 
+  /** By move id, the number of pages that the chain has imported. */
+  private final Map<Integer, Long> importedPageCounts = new HashMap<>();
+
   /** The last block of the record that belongs to the recovery, or 0. */
   private long recordedSequence;
 
@@ -156,7 +159,15 @@ final class CertifiedChain {
     return activatedSeals.get(moveId);
   }
 
+  long getImportedPageCount(int moveId) {
+    return importedPageCounts.getOrDefault(moveId, 0L);
+  }
+
   private void indexResult(Result result) {
+    if (result.getZoneMove().hasImportedPage()) {
+      importedPageCounts.merge(
+          result.getZoneMove().getMoveId(), result.getZoneMove().getPageCount(), Math::max);
+    }
     if (result.getZoneMove().getPhase() == ZoneMovePhase.ZONE_ACTIVE) {
       activatedSeals.put(result.getZoneMove().getMoveId(), result.getZoneMove().getSeal());
     }
@@ -355,7 +366,8 @@ final class CertifiedChain {
       step.setGuaranteedLeaseEnd(result.getVerdict().getLastLeaseEnd())
           .getImportOutcomeBuilder()
           .setDecision(result.getVerdict().getDecision())
-          .setOutcome(result.getVerdict().getOutcome());
+          .setOutcome(result.getVerdict().getOutcome())
+          .setIsLate(result.getVerdict().getIsLate());
     } else if (answer.hasRecordedMissingPart()) {
       step.setRecordMissingPart(answer.getRecordedMissingPart());
     } else if (answer.hasMissingPart()) {

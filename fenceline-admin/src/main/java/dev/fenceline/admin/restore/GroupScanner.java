@@ -1,26 +1,43 @@
 package dev.fenceline.admin.restore;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
-import java.util.function.Consumer;
 
 /** Reads every certified result that a group retains. */
-final class GroupScanner {
+public final class GroupScanner {
+  /** Reads the proven blocks of a group. */
+  public interface PageReader {
+    RecoveryAccess.Page readPage(int group, long afterSequence) throws IOException;
+  }
+
+  /** Receives the results in order. */
+  public interface ResultVisitor {
+    void visitResult(Result result) throws IOException;
+  }
+
   private GroupScanner() {}
 
   /** Visits every retained result after {@code afterSequence}, at least up to {@code head}. */
   static void scanResults(
-      RecoveryAccess access, Receipt head, long afterSequence, Consumer<Result> visitor)
+      PageReader reader, Receipt head, long afterSequence, ResultVisitor visitor)
       throws IOException {
-    for (long sequence = afterSequence; sequence < head.getSequence(); ) {
-      RecoveryAccess.Page page = access.readPage(head.getGroup(), sequence);
+    scanResults(reader, head.getGroup(), afterSequence, head.getSequence(), visitor);
+  }
+
+  public static void scanResults(
+      PageReader reader, int group, long afterSequence, long lastSequence, ResultVisitor visitor)
+      throws IOException {
+    for (long sequence = afterSequence; sequence < lastSequence; ) {
+      RecoveryAccess.Page page = reader.readPage(group, sequence);
       sequence = page.lastSequence();
-      page.blocks().stream()
-          .flatMap(block -> block.results().stream())
-          .map(StreamBlock::parseResult)
-          .forEach(visitor);
+      for (StreamBlock block : page.blocks()) {
+        for (ByteString result : block.results()) {
+          visitor.visitResult(StreamBlock.parseResult(result));
+        }
+      }
     }
   }
 }

@@ -11,9 +11,6 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
-import dev.fenceline.client.stream.GroupStream;
-import dev.fenceline.client.stream.StreamConsumer;
-import dev.fenceline.client.stream.StreamPosition;
 import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -44,10 +41,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -64,8 +59,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   private final FencelineClient client;
   private final LedgerClient ledger;
   private final NettyNode clientNode;
-  private final NettyNode node;
-  private final StreamConsumer consumer;
+  private final NetworkPageReader pages;
   private final Map<Integer, List<ReadOnlyState>> backupStatesByGroup = new HashMap<>();
 
   /**
@@ -83,8 +77,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
         NettyClients.startClient(
             clientNode, directory.getRoot(), ClientOptions.DEFAULTS.withTimeout(timeout));
     ledger = new LedgerClient(directory, Principal.OPERATOR, timeout);
-    node = new NettyNode(directory, Principal.OPERATOR);
-    consumer = node.start(environment -> new StreamConsumer(environment, _ -> {}));
+    pages = new NetworkPageReader(directory, timeout);
   }
 
   /** Opens the backup in {@code path} until {@link #close}. */
@@ -209,24 +202,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
 
   @Override
   public Page readPage(int group, long afterSequence) throws IOException {
-    PageListener listener = new PageListener(afterSequence);
-    GroupStream stream =
-        node.call(
-            () -> consumer.subscribe(group, StreamPosition.afterSequence(afterSequence), listener));
-    try {
-      return awaitResult(
-              listener
-                  .getPage()
-                  .thenApply(Optional::of)
-                  .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
-          .orElseThrow(
-              () ->
-                  new IOException(
-                      "it served no block after sequence=%d within %d ms"
-                          .formatted(afterSequence, timeout.toMillis())));
-    } finally {
-      node.execute(stream::close);
-    }
+    return pages.readPage(group, afterSequence);
   }
 
   @Override
@@ -257,7 +233,7 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   @Override
   public void close() {
     backupStatesByGroup.values().forEach(states -> states.forEach(ReadOnlyState::close));
-    node.close();
+    pages.close();
     ledger.close();
     client.close();
   }

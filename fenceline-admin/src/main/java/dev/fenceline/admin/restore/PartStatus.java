@@ -21,7 +21,7 @@ public record PartStatus(int group, MissingPart missing, State state, String det
     INFEASIBLE("its repair is infeasible: "),
     NO_HISTORY("no history has supplied them for `fenceline group repair`"),
     MOVED(
-        "it gets no repair; commit only its other effects under a new decision, since a zone move has copied those in "),
+        "it gets no repair; if it has effects outside the moved zones, commit only those under a new decision"),
     NO_REPAIR(
         "it gets no repair; check the histories of its resources before you commit them under a new decision");
 
@@ -34,13 +34,18 @@ public record PartStatus(int group, MissingPart missing, State state, String det
 
   /** Returns the state of a part whose repair has not been tried. */
   static State predictState(MissingPart missing) {
-    if (missing.getMovedSelectorsCount() > 0) {
+    if (missing.getMovedSelectorsCount() > 0
+        && (!missing.hasRepair() || hasOnlyMovedEffects(missing))) {
       return State.MOVED;
     }
     if (!missing.hasRepair()) {
       return State.NO_REPAIR;
     }
     return missing.getPart().isEmpty() ? State.NO_HISTORY : State.PLANNED;
+  }
+
+  private static boolean hasOnlyMovedEffects(MissingPart missing) {
+    return !missing.getPart().isEmpty() && Restores.listRepairEffects(missing).isEmpty();
   }
 
   /** Returns this status for a repair that must not commit any more. */
@@ -62,7 +67,11 @@ public record PartStatus(int group, MissingPart missing, State state, String det
         + group
         + ", and "
         + state.description
-        + (state == State.MOVED ? String.join(" and ", missing.getMovedSelectorsList()) : detail);
+        + detail
+        + (missing.getMovedSelectorsCount() == 0
+            ? ""
+            : "; a zone move has copied any effects in "
+                + String.join(" and ", missing.getMovedSelectorsList()));
   }
 
   /** Returns one line for a terminal. */

@@ -48,7 +48,7 @@ final class PlanExecution {
           group.getOutcomesList().stream().map(outcome -> createPin(group, outcome)).toList());
     }
     for (GroupPlan group : groups) {
-      settleCommits(group);
+      // A mark keeps a reservation from committing its part.
       session.runSteps(
           getHead(group),
           group.getMissingPartsList().stream()
@@ -57,6 +57,7 @@ final class PlanExecution {
                       RestoreRequest.newBuilder()
                           .setRecordMissingPart(missing.toBuilder().clearPart()))
               .toList());
+      settleCommits(group);
     }
     List<PartStatus> statuses = new ArrayList<>();
     for (GroupPlan group : plan.getGroupsList()) {

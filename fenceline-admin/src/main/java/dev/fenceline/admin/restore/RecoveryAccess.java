@@ -22,7 +22,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's requests to the groups and to the external service. */
-public interface RecoveryAccess {
+public interface RecoveryAccess extends GroupScanner.PageReader {
   /** Consecutive proven blocks through {@code lastSequence}; none if they are pruned. */
   record Page(List<StreamBlock> blocks, long lastSequence) {}
 
@@ -85,8 +85,6 @@ public interface RecoveryAccess {
       throw new IOException(cause.getMessage(), cause);
     }
   }
-
-  Page readPage(int group, long afterSequence) throws IOException;
 
   /** Lists the consumers with a signing key in the operator's directory, members or not. */
   List<Principal> listConsumersWithKeys() throws IOException;

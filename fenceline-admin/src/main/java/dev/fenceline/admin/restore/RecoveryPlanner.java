@@ -95,6 +95,7 @@ final class RecoveryPlanner {
           .addOutcomesBuilder()
           .setDecision(decision.key)
           .setOutcome(outcome)
+          .setIsLate(decision.isLate)
           .setGuaranteedLeaseEnd(decision.getGuaranteedLeaseEnd());
     }
     decision.partStates.forEach(
@@ -158,16 +159,16 @@ final class RecoveryPlanner {
           && !planned.missing().getIsInfeasible()) {
         missing.setPart(planned.missing().getPart());
       }
-    } else if (!state.getIsPartMissing() && !movedSelectors.isEmpty()) {
+    } else if (!state.getIsPartMissing() && !decision.isLate) {
       missing.addAllMovedSelectors(movedSelectors);
-    } else if (!state.getIsPartMissing()
-        && suspended.allowsRepairs()
-        && outcome.getCommitTimestamp() > suspended.keptTimestamp()
-        && !decision.key.getIsCompensation()) {
-      RepairIds.createRepairId(scan.config(), decision.key, group).ifPresent(missing::setRepair);
-      Restores.findPart(missing.getOutcome(), group)
-          .map(part -> decision.suppliedParts.get(part.getDigest()))
-          .ifPresent(missing::setPart);
+      if (suspended.allowsRepairs()
+          && outcome.getCommitTimestamp() > suspended.keptTimestamp()
+          && !decision.key.getIsCompensation()) {
+        RepairIds.createRepairId(scan.config(), decision.key, group).ifPresent(missing::setRepair);
+        Restores.findPart(missing.getOutcome(), group)
+            .map(part -> decision.suppliedParts.get(part.getDigest()))
+            .ifPresent(missing::setPart);
+      }
     }
     // The repair of a lost repair commits through the entry of the original.
     return isCompensated(decision) || RepairIds.isRepair(decision.key)
@@ -208,7 +209,7 @@ final class RecoveryPlanner {
   }
 
   /** A reconstructed outcome lacks the other fields. */
-  private static boolean isSameOutcome(DecisionOutcome first, DecisionOutcome second) {
+  static boolean isSameOutcome(DecisionOutcome first, DecisionOutcome second) {
     return first.getKind() == second.getKind()
         && first.getBranchId().equals(second.getBranchId())
         && first.getCommitTimestamp() == second.getCommitTimestamp();

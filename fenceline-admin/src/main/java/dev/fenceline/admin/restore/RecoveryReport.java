@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a recovery has found and done. It is output only: no command reads a report. */
@@ -52,7 +53,7 @@ public final class RecoveryReport implements Closeable {
 
   private final Set<Problem> problems = new LinkedHashSet<>();
   private final Set<Principal> applicationConsumers = new LinkedHashSet<>();
-  private RecoveryPlan plan = RecoveryPlan.getDefaultInstance();
+  private List<String> lateLines = List.of();
   private List<PartStatus> parts = List.of();
   private boolean isContinued;
 
@@ -70,12 +71,16 @@ public final class RecoveryReport implements Closeable {
     return problem.waiver() != null && waiverIds.contains(problem.waiver().id());
   }
 
+  boolean hasProblemWithoutWaiver() {
+    return problems.stream().anyMatch(problem -> problem.waiver() == null);
+  }
+
   /**
    * Lists the waivers that the problems need. It is empty while one has no waiver, since its remedy
    * can remove the others too.
    */
   public List<Waiver> listRequiredWaivers() {
-    return problems.stream().anyMatch(problem -> problem.waiver() == null)
+    return hasProblemWithoutWaiver()
         ? List.of()
         : problems.stream()
             .map(problem -> Objects.requireNonNull(problem.waiver()))
@@ -84,7 +89,8 @@ public final class RecoveryReport implements Closeable {
   }
 
   /**
-   * Returns whether the command has continued the plan of an earlier one, and so has read no file.
+   * Returns whether the command has continued the plan of an earlier one, and so has repaired
+   * nothing from its files.
    */
   public boolean isContinued() {
     return isContinued;
@@ -173,14 +179,41 @@ public final class RecoveryReport implements Closeable {
   }
 
   /** Writes the results of a plan, and makes the files durable. */
-  void addPlan(RecoveryPlan appliedPlan, List<PartStatus> statuses) throws IOException {
-    plan = appliedPlan;
-    parts = statuses;
+  void addResults(List<PartStatus> statuses, LateOutcomes late) throws IOException {
+    parts = Stream.concat(statuses.stream(), late.listMissingParts().stream()).distinct().toList();
+    lateLines = late.formatLines();
     for (ReportFile file : files.values()) {
-      statuses.forEach(file::writePart);
-      plan.getDroppedOutcomesList().forEach(file::writeDroppedOutcome);
+      parts.forEach(file::writePart);
+      late.listRefusals().forEach(file::writeDroppedOutcome);
       file.syncFile();
     }
+  }
+
+  /** Writes what a plan would do. */
+  void addPreview(RecoveryPlan plan, LateOutcomes late) throws IOException {
+    addResults(
+        plan.getGroupsList().stream()
+            .flatMap(
+                group ->
+                    group.getMissingPartsList().stream()
+                        .map(
+                            missing ->
+                                new PartStatus(
+                                    group.getGroup(),
+                                    missing,
+                                    PartStatus.predictState(missing),
+                                    "")))
+            .toList(),
+        late);
+    lateLines =
+        plan.getDroppedOutcomesList().stream()
+            .map(
+                dropped ->
+                    "DROPPED: %s is %s in a file, and is imported without its effects if it is still undecided"
+                        .formatted(
+                            describeDecision(dropped.getDecision()),
+                            dropped.getOutcome().getKind()))
+            .toList();
   }
 
   public void printSummary(PrintWriter output) {
@@ -214,18 +247,7 @@ public final class RecoveryReport implements Closeable {
                     Collectors.mapping(PartStatus::formatLine, Collectors.toList())));
     printLines(output, linesByIsRepaired.getOrDefault(true, List.of()), "REPAIRED");
     printLines(output, linesByIsRepaired.getOrDefault(false, List.of()), "MISSING EFFECTS");
-    printLines(
-        output,
-        plan.getDroppedOutcomesList().stream()
-            .map(
-                dropped ->
-                    "NOT IMPORTED: %s is %s in a file, but %s"
-                        .formatted(
-                            describeDecision(dropped.getDecision()),
-                            dropped.getOutcome().getKind(),
-                            ReportFile.DROP_CAUSE))
-            .toList(),
-        "NOT IMPORTED");
+    printLines(output, lateLines, "OUTCOMES THAT A RESTORE HAS DROPPED");
     files.values().forEach(file -> output.println("  Each decision is listed in " + file.path));
   }
 

@@ -26,6 +26,9 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.protocol.wire.WinnerPart;
+import dev.fenceline.protocol.wire.ZoneDecision;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import dev.fenceline.protocol.wire.ZoneRecords;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -47,6 +50,7 @@ final class RecoveryScanner {
   private final ClusterConfig config;
   private final Map<DecisionKey, ScannedDecision> decisions = new LinkedHashMap<>();
   private final UndeclaredAttempts undeclaredAttempts = new UndeclaredAttempts();
+  private final MovedCommitRuns movedCommitRuns = new MovedCommitRuns();
 
   RecoveryScanner(RecoverySources sources) {
     this.sources = sources;
@@ -80,14 +84,20 @@ final class RecoveryScanner {
               plan.getVotedOutcomesList().stream(),
               plan.getGroupsList().stream().flatMap(group -> group.getOutcomesList().stream()))
           .forEach(
-              pinned ->
-                  addRecordedOutcome(
-                      pinned.getDecision(), pinned.getOutcome(), /* isInHome= */ false));
+              pinned -> {
+                noteLateOutcome(pinned.getDecision(), pinned.getIsLate());
+                addRecordedOutcome(
+                    pinned.getDecision(), pinned.getOutcome(), /* isInHome= */ false);
+              });
+      plan.getDroppedOutcomesList().stream()
+          .filter(dropped -> sources.chains.containsKey(getHomeGroup(dropped.getDecision())))
+          .forEach(dropped -> addDroppedOutcome(dropped.getDecision(), dropped.getOutcome()));
     }
     for (int group : sources.heads.keySet()) {
-      scanBlocks(group);
+      sources.visitResults(group, (source, result) -> addResult(source, group, result));
     }
     sources.checkGroups();
+    sources.checkMovedCommits(movedCommitRuns);
     sources.files.visitBranches(this::addBranch);
     RecoveryScan scan = new RecoveryScan(config, describeSuspendedGroups(), decisions);
     readHomeStates();
@@ -153,7 +163,7 @@ final class RecoveryScanner {
     return session.access.submitStep(inquiry.group(), step.build());
   }
 
-  private void addResolution(Inquiry inquiry, Result result) {
+  private void addResolution(Inquiry inquiry, Result result) throws IOException {
     if (result.hasVote() && inquiry.group() == inquiry.open().attempt.homeGroup()) {
       inquiry.open().reservingGroups.add(inquiry.group());
     }
@@ -172,20 +182,7 @@ final class RecoveryScanner {
     }
   }
 
-  private void scanBlocks(int group) throws IOException {
-    CertifiedChain chain = sources.chains.get(group);
-    RecoverySource source = RecoverySource.ofGroup(group);
-    // The later blocks of a suspended group only repeat its record.
-    Receipt head = (chain == null ? session.inspectGroup(group) : chain.head).receipt();
-    GroupScanner.scanResults(session.access, head, 0, result -> addResult(source, group, result));
-    if (chain != null) {
-      chain.visitRecord(
-          block ->
-              block.results().forEach(result -> addResult(RecoverySource.LEDGER, group, result)));
-    }
-  }
-
-  private void addResult(RecoverySource source, int group, Result result) {
+  private void addResult(RecoverySource source, int group, Result result) throws IOException {
     Verdict verdict = result.getVerdict();
     if (result.hasApplied()) {
       Applied applied = result.getApplied();
@@ -195,6 +192,7 @@ final class RecoveryScanner {
       }
     } else if (verdict.hasOutcome()) {
       reportOutcome(source, verdict);
+      noteLateOutcome(verdict.getDecision(), verdict.getIsLate());
       addRecordedOutcome(verdict.getDecision(), verdict.getOutcome(), /* isInHome= */ true);
     } else if (verdict.hasRelease()) {
       addRelease(verdict.getDecision(), verdict.getAttemptId(), verdict.getRelease().getReason());
@@ -206,6 +204,53 @@ final class RecoveryScanner {
           .ifPresent(open -> open.addVote(group, vote));
     } else if (result.getRestore().hasRecordedMissingPart()) {
       addMissingPart(group, result.getRestore().getRecordedMissingPart());
+    } else if (result.getZoneMove().hasRecordedCommits()) {
+      addMovedCommits(source, result.getZoneMove());
+    } else if (result.getZoneMove().hasImportedPage()) {
+      addMovedOutcomes(result.getZoneMove());
+    }
+  }
+
+  /**
+   * The marks of a late outcome's parts are newer than its timestamp, so any backup can lack them.
+   */
+  private void noteLateOutcome(DecisionKey key, boolean isLate) {
+    if (isLate) {
+      getDecision(key).isLate = true;
+    }
+  }
+
+  private void addMovedCommits(RecoverySource source, ZoneMoveStatus status) {
+    movedCommitRuns.addPage(status.getMoveId(), status.getRecordedCommits());
+    CertifiedChain chain = sources.chains.get(status.getSource());
+    for (WinnerPart commit : status.getRecordedCommits().getCommitsList()) {
+      long timestamp = commit.getCommitTimestamp();
+      if (chain != null
+          && sources.mayBeLost(status.getSource(), timestamp)
+          && !chain.containsPart(commit.getDecision(), timestamp)) {
+        sources.report.addEffects(status.getSource(), source, commit);
+        getDecision(commit.getDecision()).addAppliedCommit(commit);
+      }
+    }
+  }
+
+  /** The zone's own decisions can have had parts that a restored group has lost. */
+  private void addMovedOutcomes(ZoneMoveStatus status) throws IOException {
+    if (session.getLog().findZoneSeal(status.getMoveId()) == null) {
+      return;
+    }
+    for (ZoneDecision record :
+        ZoneRecords.parseFrom(status.getImportedPage().getRecords()).getDecisionsList()) {
+      if (record.hasOriginal()) {
+        addRecordedOutcome(
+            record.getDecision(), record.getOriginal().getOutcome(), /* isInHome= */ true);
+      }
+      if (record.hasCompensation()) {
+        addRecordedOutcome(
+            Restores.getCompensation(record.getDecision()),
+            record.getCompensation().getOutcome(),
+            /* isInHome= */ true);
+      }
     }
   }
 
@@ -287,11 +332,10 @@ final class RecoveryScanner {
     DecisionOutcome outcome = verdict.getOutcome();
     reportOutcome(RecoverySource.ofFile(fileName), verdict);
     if (receipts.stream().anyMatch(sources.earlier::mayBeDropped)) {
-      if (!isInChain(key, outcome.getCommitTimestamp())) {
-        getDecision(key).droppedOutcomes.add(outcome);
-      }
+      addDroppedOutcome(key, outcome);
       return;
     }
+    noteLateOutcome(key, verdict.getIsLate());
     if (outcome.getIsVoted()
         && sources.chains.values().stream()
             .anyMatch(chain -> receipts.stream().anyMatch(chain::dropsBlock))) {
@@ -299,6 +343,12 @@ final class RecoveryScanner {
     }
     if (decisions.containsKey(key) || mayLackOutcome(key, outcome) || mayLackPart(key, outcome)) {
       getDecision(key).savedOutcomes.add(outcome);
+    }
+  }
+
+  private void addDroppedOutcome(DecisionKey key, DecisionOutcome outcome) {
+    if (!isInChain(key, outcome.getCommitTimestamp())) {
+      getDecision(key).droppedOutcomes.add(outcome);
     }
   }
 
@@ -399,9 +449,16 @@ final class RecoveryScanner {
     for (ScannedDecision decision : decisions.values()) {
       DecisionOutcome outcome = ProvenOutcomes.findOutcome(scan, decision);
       if (outcome != null && outcome.getKind() == OutcomeKind.COMMITTED) {
+        // The lost blocks had released the reservations of a late outcome, so none counts as its
+        // part.
         WinnerPart commit =
-            Restores.describeCommit(
-                Verdict.newBuilder().setDecision(decision.key).setOutcome(outcome).build());
+            decision.isLate
+                ? WinnerPart.newBuilder()
+                    .setDecision(decision.key)
+                    .setCommitTimestamp(outcome.getCommitTimestamp())
+                    .build()
+                : Restores.describeCommit(
+                    Verdict.newBuilder().setDecision(decision.key).setOutcome(outcome).build());
         DecisionOutcome completed = decision.completeBranch(outcome);
         List<Integer> groups = listPartGroups(decision, completed);
         groups.forEach(group -> decision.partStates.put(group, DecisionState.getDefaultInstance()));

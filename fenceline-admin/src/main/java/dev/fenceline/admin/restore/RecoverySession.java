@@ -9,6 +9,7 @@ import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionState;
 import dev.fenceline.protocol.wire.InspectedReservation;
 import dev.fenceline.protocol.wire.MembershipChange;
@@ -18,6 +19,7 @@ import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.WinnerPart;
+import dev.fenceline.protocol.wire.ZoneCopyState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,6 +134,16 @@ final class RecoverySession {
     return states;
   }
 
+  /** No reservation counts as a part in these states. */
+  List<DecisionState> readDecisionStates(int group, List<DecisionKey> decisions)
+      throws IOException {
+    return readStates(
+        group,
+        decisions.stream()
+            .map(decision -> WinnerPart.newBuilder().setDecision(decision).build())
+            .toList());
+  }
+
   static <T> List<List<T>> splitIntoPages(List<T> items) {
     return items.stream().gather(Gatherers.windowFixed(Limits.MAX_REQUESTS_PER_BATCH)).toList();
   }
@@ -145,6 +157,16 @@ final class RecoverySession {
       request.setAfterTimestamp(reservations.getLast().getProposedTimestamp());
     }
     return reservations;
+  }
+
+  List<ZoneCopyState> listZoneCopies(int group) throws IOException {
+    return inspectGroup(
+            group,
+            RestoreInspection.newBuilder()
+                .setAfterTimestamp(Long.MAX_VALUE)
+                .setListsZoneCopies(true))
+        .answer()
+        .getZoneCopiesList();
   }
 
   /** Lists the commits with the home {@code homeGroup} that {@code group} has not applied yet. */

@@ -16,24 +16,34 @@ import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreProgress;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ZoneCopyState;
 import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the sources of a recovery, and reports each that is incomplete or contradicts a restore.
  */
 final class RecoverySources {
+  /** Receives a result, and the source that has it. */
+  interface ResultVisitor {
+    void visitResult(RecoverySource source, Result result) throws IOException;
+  }
+
   final RecoverySession session;
   final CertificateSource files;
   final RecoveryReport report;
@@ -77,7 +87,6 @@ final class RecoverySources {
       }
     }
     checkGroups();
-    checkZoneMoves();
     files.visitCertificates(this::checkCertificate);
   }
 
@@ -193,25 +202,78 @@ final class RecoverySources {
   }
 
   /**
-   * Reports each completed move that has copied commits which its source may not get back. The
-   * pages do not name those decisions, so they would be undecided although their effects survive. A
-   * seal waits for every consumer, so a complete record has them all.
+   * Reports each move that has copied the effects of commits which no source names. A seal waits
+   * for every consumer, so a complete record has them all.
    */
-  void checkZoneMoves() {
-
-    for (ZoneMove move : session.getLog().listZoneMoves()) {
+  void checkMovedCommits(MovedCommitRuns runs) throws IOException {
+    for (Map.Entry<ZoneMove, ZoneSeal> sealed : listSealedMoves().entrySet()) {
+      ZoneMove move = sealed.getKey();
       CertifiedChain chain = chains.get(move.source());
-      ZoneSeal seal = session.getLog().findZoneSeal(move.id());
       if (chain != null
-          && seal != null
-          && chain.head.answer().getProgress().getKeptTimestamp() < seal.getTimestamp()
-          && !chain.isRecordComplete) {
+          && chain.head.answer().getProgress().getKeptTimestamp() < sealed.getValue().getTimestamp()
+          && !chain.isRecordComplete
+          && mayBeLost(move.source(), runs.getPrunedTimestamp(move.id()))) {
         report.addIncomplete(
             RecoverySource.ofZoneMove(move),
-            "the backup of group=%d precedes it, and no complete record has the commits between them. Restore a backup from after the move"
-                .formatted(move.source()),
+            "the backup of group=%d precedes it, and neither group=%d nor a complete record names the commits between them. Restore a backup from after the move"
+                .formatted(move.source(), move.target()),
             Waiver.ofMovedCommits(move));
       }
+    }
+  }
+
+  /** Returns the seal of each completed move, and of an open one that the recovery completes. */
+  Map<ZoneMove, ZoneSeal> listSealedMoves() throws IOException {
+    Map<ZoneMove, ZoneSeal> seals = new LinkedHashMap<>();
+    for (ZoneMove move : session.getLog().listZoneMoves()) {
+      ZoneSeal seal =
+          move.state() == ZoneMove.State.OPEN
+              ? findOpenSeal(move)
+              : session.getLog().findZoneSeal(move.id());
+      if (seal != null) {
+        seals.put(move, seal);
+      }
+    }
+    return seals;
+  }
+
+  private @Nullable ZoneSeal findOpenSeal(ZoneMove move) throws IOException {
+    for (int group : List.of(move.target(), move.source())) {
+      ZoneCopyState copy = new ZonePages(this, move).readCopy(group);
+      if (copy.hasSeal()) {
+        return copy.getSeal();
+      }
+    }
+    CertifiedChain chain = chains.get(move.target());
+    return chain == null ? null : chain.findActivatedSeal(move.id());
+  }
+
+  /** By move id. It is empty for an excluded group, and in an audit before protocol version 5. */
+  Map<Integer, ZoneCopyState> readZoneCopies(int group) throws IOException {
+    return heads.containsKey(group)
+            && session.getLog().getProtocolVersion().usesEveryRestoreSource()
+        ? session.listZoneCopies(group).stream()
+            .collect(Collectors.toMap(ZoneCopyState::getMoveId, copy -> copy))
+        : Map.of();
+  }
+
+  /** Visits the results in the retained blocks of {@code group}, and then in its record. */
+  void visitResults(int group, ResultVisitor visitor) throws IOException {
+    CertifiedChain chain = chains.get(group);
+    // The later blocks of a suspended group only repeat its record.
+    Receipt head = (chain == null ? session.inspectGroup(group) : chain.head).receipt();
+    GroupScanner.scanResults(
+        session.access,
+        head,
+        0,
+        result -> visitor.visitResult(RecoverySource.ofGroup(group), result));
+    if (chain != null) {
+      chain.visitRecord(
+          block -> {
+            for (Result result : block.results()) {
+              visitor.visitResult(RecoverySource.LEDGER, result);
+            }
+          });
     }
   }
 

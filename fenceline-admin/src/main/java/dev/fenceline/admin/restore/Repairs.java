@@ -14,7 +14,6 @@ import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.protocol.wire.WinnerPart;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,7 +66,8 @@ final class Repairs {
   /** Returns the status of each of {@code parts} that is marked as missing. */
   List<PartStatus> readStatuses(List<MissingPart> parts) throws IOException {
     List<DecisionState> states =
-        readStates(head.getGroup(), parts.stream().map(MissingPart::getDecision).toList());
+        session.readDecisionStates(
+            head.getGroup(), parts.stream().map(MissingPart::getDecision).toList());
     Set<DecisionKey> compensated =
         findCompensated(
             IntStream.range(0, parts.size())
@@ -190,7 +190,8 @@ final class Repairs {
     decisionsByHome.keySet().removeIf(session.getLog()::isExcluded);
     for (Map.Entry<Integer, List<DecisionKey>> home : decisionsByHome.entrySet()) {
       Iterator<DecisionState> states =
-          readStates(
+          session
+              .readDecisionStates(
                   home.getKey(), home.getValue().stream().map(Restores::getCompensation).toList())
               .iterator();
       for (DecisionKey decision : home.getValue()) {
@@ -201,14 +202,5 @@ final class Repairs {
       }
     }
     return compensated;
-  }
-
-  private List<DecisionState> readStates(int group, List<DecisionKey> decisions)
-      throws IOException {
-    return session.readStates(
-        group,
-        decisions.stream()
-            .map(decision -> WinnerPart.newBuilder().setDecision(decision).build())
-            .toList());
   }
 }

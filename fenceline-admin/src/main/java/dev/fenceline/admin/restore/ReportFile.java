@@ -40,8 +40,6 @@ final class ReportFile implements Closeable {
     UNCERTIFIED_EFFECTS
   }
 
-  static final String DROP_CAUSE = "an earlier restore has dropped it";
-
   private static final int FORMAT_VERSION = 2;
 
   final Receipt head;
@@ -118,11 +116,12 @@ final class ReportFile implements Closeable {
     writeLine(line);
   }
 
-  void writeDroppedOutcome(ImportedOutcome dropped) {
+  void writeDroppedOutcome(LateOutcomes.Refusal refusal) {
+    ImportedOutcome dropped = refusal.dropped();
     writeLine(
         createLine("unimported_outcome", dropped.getDecision(), dropped.getOutcome())
             .put("outcome", dropped.getOutcome().getKind().name())
-            .put("cause", DROP_CAUSE));
+            .put("cause", refusal.cause()));
   }
 
   void writeProblem(RecoveryReport.Problem problem, boolean isWaived) {

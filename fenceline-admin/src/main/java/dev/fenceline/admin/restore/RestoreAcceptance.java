@@ -118,7 +118,12 @@ public final class RestoreAcceptance {
         PlanExecution execution = new PlanExecution(session, plan, heads);
         List<PartStatus> statuses = execution.applyPlan();
         recordInfeasibleRepairs(plan, statuses, heads.values());
-        report.addPlan(plan, LateRepairs.expireOutdatedRepairs(session, clusterRoot, statuses));
+        LateOutcomes late = new LateOutcomes(session);
+        late.importOutcomes(plan.getDroppedOutcomesList());
+        if (isContinued) {
+          late.importFiles(files);
+        }
+        report.addResults(LateRepairs.expireOutdatedRepairs(session, clusterRoot, statuses), late);
         execution.resumeGroups();
       }
       return report;
@@ -135,23 +140,24 @@ public final class RestoreAcceptance {
           /* isContinued= */ false);
       RecoverySources sources = new RecoverySources(session, heads, files, clusterRoot, report);
       sources.openSources();
-      RecoveryPlan plan = RecoveryPlanner.derivePlan(new RecoveryScanner(sources).scanSources());
-      report.addPlan(
-          plan,
-          plan.getGroupsList().stream()
-              .flatMap(
-                  group ->
-                      group.getMissingPartsList().stream()
-                          .map(
-                              missing ->
-                                  new PartStatus(
-                                      group.getGroup(),
-                                      missing,
-                                      PartStatus.predictState(missing),
-                                      "")))
-              .toList());
+      report.addPreview(runDryRun(sources), new LateOutcomes(session));
       return report;
     }
+  }
+
+  /** Reports every problem that the steps after the signature could meet. It changes no group. */
+  private RecoveryPlan runDryRun(RecoverySources sources) throws IOException {
+    if (session.getLog().getProtocolVersion().usesEveryRestoreSource()) {
+      new ZoneRecovery(sources).checkTargets();
+    }
+    return RecoveryPlanner.derivePlan(new RecoveryScanner(sources).scanSources());
+  }
+
+  /** For groups that have resumed: imports each outcome in the files that a restore has dropped. */
+  public LateOutcomes importLateCertificates() throws IOException {
+    LateOutcomes late = new LateOutcomes(session);
+    late.importFiles(files);
+    return late;
   }
 
   /**
@@ -209,19 +215,25 @@ public final class RestoreAcceptance {
     startRecovery(heads, suspended);
     RecoverySources sources = new RecoverySources(session, heads, files, clusterRoot, report);
     sources.openSources();
+    // A signature fixes the restore point, and so rules out every later backup.
+    if (!report.hasProblemWithoutWaiver()) {
+      runDryRun(sources);
+    }
     if (report.isRefused()) {
       return null;
     }
     report.recordLostReceipts();
     for (CertifiedChain chain : sources.chains.values()) {
       SharedOutages.restoreOutages(session, chain);
+    }
+    for (CertifiedChain chain : sources.chains.values()) {
       signRestores(chain.head);
       // The other groups remember a signed restore, which exposes a later one that contradicts it.
       fenceGroups(session.inspectGroup(chain.head.getGroup()), heads.keySet());
     }
-    ZoneRecovery zones = new ZoneRecovery(session, sources.chains);
+    ZoneRecovery zones = new ZoneRecovery(sources);
     zones.endOpenMove();
-    sources.checkZoneMoves();
+
     for (CertifiedChain chain : sources.chains.values()) {
       chain.reinstateBlocks(zones);
     }

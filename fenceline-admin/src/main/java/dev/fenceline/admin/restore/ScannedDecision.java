@@ -91,6 +91,9 @@ final class ScannedDecision {
   /** A file has a commit, one of whose votes this recovery drops. */
   boolean hasLostVote;
 
+  /** See {@code Verdict.is_late}. */
+  boolean isLate;
+
   DecisionState homeState = DecisionState.getDefaultInstance();
 
   /** The state of the decision's compensation in the home. */

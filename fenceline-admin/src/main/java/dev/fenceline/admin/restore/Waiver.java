@@ -52,8 +52,15 @@ public record Waiver(String id, String consequence) {
   static Waiver ofMovedCommits(ZoneMove move) {
     return new Waiver(
         move.source() + ":move-" + move.id(),
-        "those decisions are undecided although group=%d has their effects in the zone, so a retry applies them twice, and the zone's own decisions can lack their effects in group=%d"
-            .formatted(move.target(), move.source()));
+        "those decisions are undecided although group=%d has their effects in the zone, so a retry applies them twice"
+            .formatted(move.target()));
+  }
+
+  static Waiver ofZonePages(ZoneMove move) {
+    return new Waiver(
+        move.target() + ":move-" + move.id(),
+        "the leases, balances and outcomes of %s are lost, and group=%d refuses every request in it for good"
+            .formatted(move.selector(), move.target()));
   }
 
   private static Waiver ofRecord(int group, String source) {

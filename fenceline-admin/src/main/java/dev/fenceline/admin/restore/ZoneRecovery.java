@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Makes the restored groups agree with the others on who serves each zone. */
 final class ZoneRecovery {
+  private final RecoverySources sources;
   private final RecoverySession session;
 
   /** By suspended group. */
@@ -24,9 +25,31 @@ final class ZoneRecovery {
   private final Set<Integer> preparedMoveIds = new HashSet<>();
   private final Set<Integer> activeMoveIds = new HashSet<>();
 
-  ZoneRecovery(RecoverySession session, Map<Integer, CertifiedChain> chains) {
-    this.session = session;
-    this.chains = chains;
+  ZoneRecovery(RecoverySources sources) {
+    this.sources = sources;
+    session = sources.session;
+    chains = sources.chains;
+  }
+
+  /** Reports each zone that its suspended target cannot get back. It changes no group. */
+  void checkTargets() throws IOException {
+    for (Map.Entry<ZoneMove, ZoneSeal> sealed : sources.listSealedMoves().entrySet()) {
+      if (chains.containsKey(sealed.getKey().target())
+          && !new ZonePages(sources, sealed.getKey()).isComplete(sealed.getValue())) {
+        reportLostPages(sealed.getKey());
+      }
+    }
+  }
+
+  private void reportLostPages(ZoneMove move) {
+    if (chains.containsKey(move.target())
+        && session.getLog().listZoneMoves().stream().noneMatch(move::isSupersededBy)) {
+      sources.report.addIncomplete(
+          RecoverySource.ofZoneMove(move),
+          "the backup of group=%d lacks the zone, and neither group=%d nor a record has all of its pages. Restore group=%1$d from a backup that follows the move"
+              .formatted(move.target(), move.source()),
+          Waiver.ofZonePages(move));
+    }
   }
 
   /**
@@ -72,15 +95,31 @@ final class ZoneRecovery {
   }
 
   /**
-   * Gives each target the completed moves that it lacks, from the pages that their sources keep.
+   * Gives each target the completed moves that it lacks. Without the pages, it goes on refusing
+   * that zone.
    */
   void activateTargets() throws IOException {
     for (ZoneMove move : listCompletedMoves()) {
       if ((chains.containsKey(move.target()) || chains.containsKey(move.source()))
-          && !session.getLog().isExcluded(move.target())) {
-        activateTarget(move);
+          && sources.heads.containsKey(move.target())
+          && !activeMoveIds.contains(move.id())) {
+        completeTarget(move, Objects.requireNonNull(session.getLog().findZoneSeal(move.id())));
       }
     }
+  }
+
+  private void completeTarget(ZoneMove move, ZoneSeal seal) throws IOException {
+    ZonePages pages = new ZonePages(sources, move);
+    if (!pages.isComplete(seal)) {
+      reportLostPages(move);
+      return;
+    }
+    ZoneTransfer transfer = createTransfer(move);
+    long pageCount = transfer.prepareTarget().getPageCount();
+    if (pageCount < seal.getPageCount() && !pages.isStoredInSource(seal)) {
+      pages.visitExportedPages(pageCount, transfer::importPage);
+    }
+    activateTarget(move);
   }
 
   private void activateTarget(ZoneMove move) throws IOException {

@@ -3,6 +3,8 @@ package dev.fenceline.admin.zone;
 import dev.fenceline.admin.GroupStatuses;
 import dev.fenceline.admin.membership.ChangePublisher;
 import dev.fenceline.admin.membership.OperatorSession;
+import dev.fenceline.admin.restore.NetworkPageReader;
+import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.internal.NettyClients;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Connects to the groups with the operator's keys. It holds the membership lock only to sign. */
 public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseable {
@@ -40,6 +43,7 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
   private final NettyNode node;
   private final FencelineClient client;
   private final LedgerClient ledger;
+  private @Nullable NetworkPageReader pages;
 
   /** Learns the cluster's membership changes. {@code timeout} applies to each request. */
   public NetworkZoneMoveAccess(ClusterDirectory directory, Duration timeout) throws IOException {
@@ -98,6 +102,14 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
   }
 
   @Override
+  public RecoveryAccess.Page readPage(int group, long afterSequence) throws IOException {
+    if (pages == null) {
+      pages = new NetworkPageReader(directory.withConfig(getConfig()), timeout);
+    }
+    return pages.readPage(group, afterSequence);
+  }
+
+  @Override
   public long createNonce() {
     return ThreadLocalRandom.current().nextLong();
   }
@@ -152,6 +164,9 @@ public final class NetworkZoneMoveAccess implements ZoneMoveAccess, AutoCloseabl
 
   @Override
   public void close() {
+    if (pages != null) {
+      pages.close();
+    }
     ledger.close();
     client.close();
   }

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.zone;
 
+import dev.fenceline.admin.restore.GroupScanner;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.ZoneMove;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** The operator's requests and clock during a zone move. */
-public interface ZoneMoveAccess {
+public interface ZoneMoveAccess extends GroupScanner.PageReader {
   ClusterConfig getConfig();
 
   /**

@@ -2,6 +2,8 @@ package dev.fenceline.admin.zone;
 
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.MembershipChange;
@@ -59,13 +61,8 @@ public final class ZoneMover {
   /** Signs the start of a move that {@link ZoneMovePreflight} has accepted. */
   public ZoneMove startMove(ZoneMoveStart start) throws IOException {
     int generation = access.getConfig().getGeneration();
-    RestoreInspection.Builder inspection =
-        RestoreInspection.newBuilder()
-            .setAfterTimestamp(Long.MAX_VALUE)
-            .setNonce(access.createNonce());
-    Certificate head =
-        access.submitRestoreStep(
-            start.getTarget(), RestoreRequest.newBuilder().setInspect(inspection).build());
+    checkSourceHasZone(start);
+    Certificate head = inspectGroup(start.getTarget());
     Position position = Position.parseReceipt(head.getProof().getReceipts(0).toByteArray());
     access.publishChange(
         MembershipChange.newBuilder()
@@ -79,6 +76,31 @@ public final class ZoneMover {
           "another command has changed the cluster meanwhile; run this command again");
     }
     return move;
+  }
+
+  private Certificate inspectGroup(int group) throws IOException {
+    RestoreInspection.Builder inspection =
+        RestoreInspection.newBuilder()
+            .setAfterTimestamp(Long.MAX_VALUE)
+            .setNonce(access.createNonce());
+    return access.submitRestoreStep(
+        group, RestoreRequest.newBuilder().setInspect(inspection).build());
+  }
+
+  /** A move of a zone that a restore has given up would make it look empty. */
+  private void checkSourceHasZone(ZoneMoveStart start) throws IOException {
+    MembershipLog log = access.getConfig().log();
+    for (ZoneMove earlier : log.listZoneMoves()) {
+      if (earlier.state() == ZoneMove.State.COMPLETED
+          && earlier.target() == start.getSource()
+          && earlier.overlapsSelector(start.getSelector())
+          && log.listZoneMoves().stream().noneMatch(earlier::isSupersededBy)
+          && !new ZoneTransfer(this::runSteps, earlier).inspectTarget().hasSeal()) {
+        throw new IOException(
+            "a restore of group=%d has lost %s, so %s cannot be moved"
+                .formatted(earlier.target(), earlier.selector(), start.getSelector()));
+      }
+    }
   }
 
   /**
@@ -145,6 +167,16 @@ public final class ZoneMover {
       throws IOException {
     if (source.hasSeal()) {
       awaitTargetConsumers(move, transfer, source);
+      if (MovedCommitCopy.isNeeded(access.getConfig(), move)) {
+        listener.onProgress(source, "copying the names of the zone's commits");
+        var commits = new MovedCommitCopy(transfer, move);
+        commits.copyCommits(access, source.getSeal());
+        commits.finishCopy(
+            VoteCertificates.parseAnyFormat(inspectGroup(move.source()))
+                .result()
+                .getRestore()
+                .getPrunedTimestamp());
+      }
     }
     access.publishChange(
         transfer.createEnd(source.hasSeal() ? source.getSeal() : null),

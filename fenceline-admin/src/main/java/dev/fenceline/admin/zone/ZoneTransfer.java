@@ -5,6 +5,7 @@ import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.MovedCommits;
 import dev.fenceline.protocol.wire.ZoneFreeze;
 import dev.fenceline.protocol.wire.ZoneMoveEnd;
 import dev.fenceline.protocol.wire.ZoneMovePhase;
@@ -33,7 +34,7 @@ public final class ZoneTransfer {
   record Round(ZoneMoveStatus source, @Nullable ZoneMoveStatus target) {}
 
   /** About 1 MiB, which bounds the work that one round adds to a block. */
-  static final int MAX_PAGES_PER_ROUND = 16;
+  public static final int MAX_PAGES_PER_ROUND = 16;
 
   private final StepRunner runner;
   private final ZoneMove move;
@@ -69,6 +70,10 @@ public final class ZoneTransfer {
     return runStep(move.target(), createStep().setImportPage(page));
   }
 
+  void recordCommits(MovedCommits commits) throws IOException {
+    runStep(move.target(), createStep().setRecordCommits(commits));
+  }
+
   /** For a sealed move: copies the pages that the target lacks, and activates it. */
   public ZoneMoveStatus activateTarget(ZoneSeal seal, boolean isSealInLog) throws IOException {
     ZoneMoveStatus target = prepareTarget();
@@ -77,7 +82,7 @@ public final class ZoneTransfer {
       Round round = copyPages(target.getPageCount(), MAX_PAGES_PER_ROUND);
       if (round.target() == null) {
         throw new IOException(
-            "group=%d lacks the copy of %s, and group=%d has purged or lost page %d of it. Restore group=%1$d from a backup that follows the move"
+            "group=%d lacks the copy of %s, and group=%d has purged or lost page %d of it. Run this command again"
                 .formatted(move.target(), move.selector(), move.source(), target.getPageCount()));
       }
       target = round.target();

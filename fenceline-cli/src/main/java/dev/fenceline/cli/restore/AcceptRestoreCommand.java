@@ -1,5 +1,6 @@
 package dev.fenceline.cli.restore;
 
+import dev.fenceline.admin.restore.LateOutcomes;
 import dev.fenceline.admin.restore.LostCertificates;
 import dev.fenceline.admin.restore.NetworkRecoveryAccess;
 import dev.fenceline.admin.restore.PartStatus;
@@ -84,9 +85,9 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
         .filter(part -> part.state() != PartStatus.State.REPAIRED)
         .forEach(part -> output.println("  " + part.formatLine()));
     if (!files.isEmpty()) {
-      warnOfUnusedFiles("the group has already resumed");
       LostCertificates.recordLostCertificates(
           directory, access, head, files, spec.commandLine().getErr());
+      printLateOutcomes(acceptance.importLateCertificates());
     }
     output.printf("The restore is already accepted, and group %d has resumed.%n", group);
   }
@@ -105,7 +106,10 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
           "group=" + group + " stays suspended, because " + describeRefusal(report.listProblems()));
     }
     if (report.isContinued() && !files.isEmpty()) {
-      warnOfUnusedFiles("an earlier command has already signed the plan with its own files");
+      spec.commandLine()
+          .getErr()
+          .println(
+              "warning: an earlier command has signed the plan with its own files, so these supply only outcomes. `fenceline group repair` takes further histories");
     }
     report
         .listRestoredGroups()
@@ -136,12 +140,14 @@ public final class AcceptRestoreCommand extends RecoveryCommand {
     }
   }
 
-  private void warnOfUnusedFiles(String cause) {
-    spec.commandLine()
-        .getErr()
-        .println(
-            "warning: the files are not imported, because "
-                + cause
-                + ". `fenceline group repair` takes further histories");
+  private void printLateOutcomes(LateOutcomes late) throws IOException {
+    PrintWriter output = spec.commandLine().getOut();
+    late.formatLines().forEach(line -> output.println("  " + line));
+    late.listMissingParts().forEach(part -> output.println("  " + part.formatLine()));
+    if (!late.listRefusals().isEmpty()) {
+      throw new IOException(
+          "group=%d has resumed, but %d certified outcomes are not imported"
+              .formatted(group, late.listRefusals().size()));
+    }
   }
 }

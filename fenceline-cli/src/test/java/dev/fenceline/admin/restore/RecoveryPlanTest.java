@@ -231,7 +231,8 @@ class RecoveryPlanTest extends RecoveryTestBase {
 
     resumeGroups(files);
     assertThat(cluster.getLog().listRecoveries()).hasSize(1);
-    assertThat(readOutcome(run).getKind()).isEqualTo(OutcomeKind.OUTCOME_KIND_UNSPECIFIED);
+    assertKeepsWinner(run);
+    assertMissing(1, run);
     assertThat(readBalance(1)).isZero();
   }
 

@@ -43,11 +43,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
 
     String summary = resumeGroups(saveHistory(run, replacement)).summary();
 
-    assertThat(summary)
-        .containsPattern(
-            (hasCertificate || homeGroup == 1 ? "MISSING EFFECTS" : "NOT IMPORTED")
-                + ".*"
-                + run.getDecision().getName());
+    assertThat(summary).containsPattern("MISSING EFFECTS.*" + run.getDecision().getName());
     assertUnapplied(0, run);
     assertThat(readBalance(0)).isOne();
   }
@@ -89,7 +85,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
 
     String summary = resumeGroups(saveHistory(run)).summary();
 
-    assertThat(summary.contains("NOT IMPORTED")).isNotEqualTo(isCopyFound);
+    assertThat(summary.contains("IMPORTED LATE")).isNotEqualTo(isCopyFound);
     assertThat(readBalance(0)).isEqualTo(isCopyFound ? 1 : 0);
   }
 
@@ -135,7 +131,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
 
   /** The first restore drops the commit. Then each set of groups is lost. */
   @CartesianTest
-  void importsNothingOfACommitThatAnEarlierPlanLacked(
+  void importsNoEffectOfACommitThatAnEarlierPlanLacked(
       @Values(booleans = {false, true}) boolean isParallel,
       @Values(strings = {"0", "1", "2", "01", "12", "012"}) String lostGroups,
       @Values(ints = {0, 1}) int keptSequence)
@@ -152,7 +148,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
         .forEach(group -> restoreGroup(group, group == firstGroup ? 0 : keptSequence));
     assertRefusedWithoutGroup(1, saveHistory(run));
 
-    assertStaysDropped(run, saveHistory(run));
+    assertImportedWithoutEffects(run, saveHistory(run));
   }
 
   @Test
@@ -181,7 +177,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     restoreGroup(0, 1);
     loseGroups(1);
 
-    assertStaysDropped(run, saveHistory(run));
+    assertImportedWithoutEffects(run, saveHistory(run));
 
     assertApplied(0, later);
   }
@@ -203,7 +199,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void namesOnlyTheLateOutcomeThatItsHomeDoesNotGetBack(int restoredGroup) throws IOException {
+  void namesOnlyTheOutcomeThatItsHomeLacksAsLate(int restoredGroup) throws IOException {
     Planner.Run imported = planner.commitEffects(0, false, createLine(0));
     Planner.Run late = planner.commitEffects(0, false, createLine(0));
     loseGroups(0);
@@ -212,7 +208,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     restoreGroup(restoredGroup, getSequence(restoredGroup));
 
     assertThat(resumeGroups(saveHistory(imported, late, next)).summary().lines())
-        .filteredOn(line -> line.contains("NOT IMPORTED"))
+        .filteredOn(line -> line.contains("IMPORTED"))
         .singleElement()
         .asString()
         .contains(late.getDecision().getName());
@@ -230,7 +226,7 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     cluster.isLedgerRemoved = false;
     loseGroups(0);
 
-    assertStaysDropped(run, saveHistory(run));
+    assertImportedWithoutEffects(run, saveHistory(run));
   }
 
   @Test
@@ -276,8 +272,8 @@ class RepeatedRestoreTest extends RecoveryTestBase {
   /** The second acceptance has the same inputs whether or not the last step has arrived. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusesALateFileAfterAnInterruptedAcceptanceAndAnotherRestore(boolean hasLastStepArrived)
-      throws IOException {
+  void repairsNothingFromALateFileAfterAnInterruptedAcceptanceAndAnotherRestore(
+      boolean hasLastStepArrived) throws IOException {
     Planner.Run run = planner.commitEffects(0, false, createLine(0));
     loseGroups(0);
     interruptAcceptance(List.of(), RestoreRequest::hasResumeAfterTimestamp);
@@ -286,11 +282,11 @@ class RepeatedRestoreTest extends RecoveryTestBase {
     }
     loseGroups(0);
 
-    assertStaysDropped(run, saveHistory(run));
+    assertImportedWithoutEffects(run, saveHistory(run));
 
     planner.retryDecision(run, false, run.branches);
     planner.deliverMessages(_ -> true);
-    assertThat(readBalance(0)).isOne();
+    assertThat(readBalance(0)).isZero();
   }
 
   /** Group 2 supplies the outcome, and no source names the part in group 1. */
@@ -361,6 +357,23 @@ class RepeatedRestoreTest extends RecoveryTestBase {
         .groups
         .get(group)
         .readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()));
+  }
+
+  /** Accepts the restores with {@code files}, which must supply only the outcome of {@code run}. */
+  private void assertImportedWithoutEffects(Planner.Run run, List<String> files)
+      throws IOException {
+    EngineCluster.Acceptance acceptance = resumeGroups(files);
+
+    assertThat(acceptance.summary())
+        .containsPattern("IMPORTED LATE.*" + run.getDecision().getName());
+    assertThat(acceptance.missingNames()).containsExactly(run.getDecision().getName());
+    assertThat(repairParts(files)).isEmpty();
+    assertKeepsWinner(run);
+    readOutcome(run)
+        .getBranch()
+        .getPartsList()
+        .forEach(part -> assertMissing(part.getGroup(), run));
+    assertThat(List.of(0, 1, 2)).map(this::readBalance).containsOnly(0L);
   }
 
   /** Accepts the restores with {@code files}, which must only name the commit of {@code run}. */

@@ -54,7 +54,8 @@ class RestoreLimitsTest extends RecoveryTestBase {
     resumeGroups(saveHistory(kept, dropped));
 
     assertKeepsWinner(kept);
-    assertThat(readOutcome(dropped)).isEqualTo(DecisionOutcome.getDefaultInstance());
+    assertKeepsWinner(dropped);
+    assertMissing(0, dropped);
     assertThat(readBalance(0)).isOne();
   }
 

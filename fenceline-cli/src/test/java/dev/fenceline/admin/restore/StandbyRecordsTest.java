@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** The acceptance of a group whose two shards have different records. */
 class StandbyRecordsTest extends RecoveryTestBase {
@@ -75,6 +77,7 @@ class StandbyRecordsTest extends RecoveryTestBase {
   }
 
   private final StandbyCluster shards;
+  private boolean discardsUndelivered;
 
   StandbyRecordsTest() {
     super(new StandbyCluster());
@@ -182,10 +185,12 @@ class StandbyRecordsTest extends RecoveryTestBase {
         .containsExactly(isIgnored ? "T01/z0/crane" : "T01/z0/gate");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesARecordThatEndsBeforeTheRemovalOfAnotherShard(boolean isRemovedBeforeFailure)
+  @CartesianTest
+  void refusesARecordThatEndsBeforeTheRemovalOfAnotherShard(
+      @Values(booleans = {false, true}) boolean isRemovedBeforeFailure,
+      @Values(booleans = {false, true}) boolean isDiscarded)
       throws IOException {
+    discardsUndelivered = isDiscarded;
     commitLine();
     int keptSequence = getSequence(0);
     cluster.recordBlocks(0);
@@ -203,9 +208,12 @@ class StandbyRecordsTest extends RecoveryTestBase {
     assertThat(readBalance(0)).isOne();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void acceptsARemovalThatTheBackupOrTheRecordReaches(boolean isInBackup) throws IOException {
+  @CartesianTest
+  void acceptsARemovalThatTheBackupOrTheRecordReaches(
+      @Values(booleans = {false, true}) boolean isInBackup,
+      @Values(booleans = {false, true}) boolean isDiscarded)
+      throws IOException {
+    discardsUndelivered = isDiscarded;
     commitLine();
     int earlierSequence = getSequence(0);
     signShardEntry(false);
@@ -292,7 +300,9 @@ class StandbyRecordsTest extends RecoveryTestBase {
     if (isAdded) {
       member.getEntryBuilder().setHost("localhost").setPort(2).addGroups(0);
     } else {
-      member.setHoldsUndeliveredBlocks(true);
+      member
+          .setHoldsUndeliveredBlocks(!discardsUndelivered)
+          .setDiscardsUndeliveredBlocks(discardsUndelivered);
     }
     cluster.publishChange(change, cluster.getVerifier().getConfig().log().getRecoveryGeneration());
   }

@@ -124,8 +124,7 @@ class Version3AcceptanceTest extends RecoveryTestBase {
     runStep(RestoreRequest.newBuilder().setResumeAfterTimestamp(0));
     loseGroups(0);
 
-    assertThat(resumeGroups(saveHistory(run)).summary())
-        .contains(homeGroup == 0 ? "NOT IMPORTED" : "gets no repair");
+    assertThat(resumeGroups(saveHistory(run)).summary()).contains("gets no repair");
 
     repairParts(saveHistory(run));
     assertThat(readBalance(0)).isZero();

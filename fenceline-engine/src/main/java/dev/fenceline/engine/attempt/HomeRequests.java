@@ -54,7 +54,7 @@ public final class HomeRequests {
     state.ownership.checkNamedHome(attempt);
     state.authorizer.checkAttemptSender(sender, attempt);
     DecisionRow row = state.decisions.getRow(decisionId);
-    if (row.hasRecordingGroup()) {
+    if (row.hasRecordingGroup() || row.getIsLate()) {
       return Results.encodeVerdict(
           state.decisions.addOutcome(Results.startVerdict(attempt), decisionId, row.getOutcome()));
     }

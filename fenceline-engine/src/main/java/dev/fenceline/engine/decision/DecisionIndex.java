@@ -164,7 +164,7 @@ public final class DecisionIndex {
     if (row.hasRecordingGroup()) {
       verdict.setRecordingGroup(row.getRecordingGroup());
     }
-    return verdict.setOutcome(outcome);
+    return verdict.setOutcome(outcome).setIsLate(row.getIsLate());
   }
 
   /** Returns the date with which a decision and its compensation leave the retention. */

@@ -322,6 +322,8 @@ public final class GroupState {
     if (wasConsumer && !isConsumer && change.getHoldsUndeliveredBlocks()) {
       retention.startShardHold(member.index());
       restores.recordRemovedShard(member.index(), generation);
+    } else if (wasConsumer && !isConsumer && change.getDiscardsUndeliveredBlocks()) {
+      restores.recordRemovedShard(member.index(), generation);
     } else if (!wasConsumer && isConsumer && change.getEntry().getPort() != 0) {
       retention.endShardHold();
       restores.clearRemovedShards();

@@ -62,10 +62,13 @@ public final class PartRepairs {
     state.clock.observeTimestamp(missing.getOutcome().getCommitTimestamp());
     RowKey decisionId = DecisionIds.createDecisionId(missing.getDecision());
     DecisionRow row = state.decisions.getRow(decisionId);
-    if (missing.getMovedSelectorsCount() > 0 && !state.decisions.isPruned(missing.getDecision())) {
-      state.decisions.putRow(
-          decisionId, row.toBuilder().setIsPartMoved(true).build().toByteArray());
-    } else if (missing.hasRepair()
+    boolean isMoved = missing.getMovedSelectorsCount() > 0;
+    if (isMoved && !state.decisions.isPruned(missing.getDecision())) {
+      row = row.toBuilder().setIsPartMoved(true).build();
+      state.decisions.putRow(decisionId, row.toByteArray());
+    }
+    if (missing.hasRepair()
+        && (!isMoved || state.rules.repairsMovedParts())
         && !row.getIsPartMissing()
         && !state.decisions.isPruned(missing.getDecision())) {
       state.decisions.putRow(
@@ -95,18 +98,19 @@ public final class PartRepairs {
           branch.getPartsList().contains(Restores.describePart(state.group, missing.getPart()))
               && Digests.computeBranchId(missing.getDecision(), branch).equals(branchId),
           ReasonCode.REPAIR_BRANCH_MISMATCH);
-      commitPart(repair.decision(), branchId, resolveWithoutCommands(missing.getPart()));
+      commitPart(repair.decision(), branchId, resolveRepairEffects(missing));
     }
     return createVerdict(repair.decision());
   }
 
-  private ResolvedPart resolveWithoutCommands(ByteString part) throws RefusalException {
+  private ResolvedPart resolveRepairEffects(MissingPart missing) throws RefusalException {
     state.budget.addCost((long) Limits.MAX_EFFECTS_PER_BRANCH * BlockBudget.EFFECT_COST);
     try {
       List<Effect> effects =
-          PartCodec.decodePart(part.toByteArray()).stream()
-              .filter(effect -> !(effect instanceof Effect.ExternalCommand))
-              .toList();
+          Restores.listRepairEffects(
+              state.rules.repairsMovedParts()
+                  ? missing
+                  : missing.toBuilder().clearMovedSelectors().build());
       RestoreRequests.checkArgument(!effects.isEmpty(), ReasonCode.REPAIR_HAS_ONLY_COMMANDS);
       return state.resources.resolveTrustedPart(
           PartCodec.encodeSubset(effects, Limits.MAX_EFFECTS_PER_BRANCH));

@@ -14,6 +14,7 @@ import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -25,6 +26,8 @@ import dev.fenceline.protocol.wire.QueuedCommitRow;
 import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.WinnerPart;
+import dev.fenceline.protocol.wire.ZoneCopyState;
+import dev.fenceline.protocol.wire.ZoneMoveRowOrBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -99,6 +102,11 @@ final class RestoreInspector {
           .setPeerWatermark(state.restores.getPeerWatermark(inspection.getHomeGroup()))
           .setWatermarkStartTimestamp(state.restores.getWatermarkStartTimestamp());
     }
+    if (inspection.getListsZoneCopies()) {
+      state.ownership.getShardMap().moves().stream()
+          .filter(move -> move.source() == state.group || move.target() == state.group)
+          .forEach(move -> answer.addZoneCopies(describeZoneCopy(move)));
+    }
     if (inspection.getListsReservations()) {
       addReservations(inspection.getAfterTimestamp(), answer);
     }
@@ -126,7 +134,7 @@ final class RestoreInspector {
         DecisionState.newBuilder().setIsPruned(state.decisions.isPruned(decision));
     state.decisions.findLastLeaseEnd(decisionId).ifPresent(description::setLastLeaseEnd);
     if (DecisionIndex.isDecided(row)) {
-      description.setOutcome(row.getOutcome());
+      description.setOutcome(row.getOutcome()).setIsLate(row.getIsLate());
     }
     if (row.getIsPartMissing() && !state.commitOrder.isQueued(decisionId)) {
       Query query = Query.newBuilder().setAppliedEffects(decision).build();
@@ -141,6 +149,16 @@ final class RestoreInspector {
     return repair == null
         ? description
         : description.setRepair(repair.decision()).setRepairOutcome(repair.outcome());
+  }
+
+  private ZoneCopyState.Builder describeZoneCopy(ZoneMove move) {
+    ZoneMoveRowOrBuilder row = state.zoneMoves.getRow(move);
+    ZoneCopyState.Builder copy =
+        ZoneCopyState.newBuilder()
+            .setMoveId(move.id())
+            .setPageCount(row.getPageCount())
+            .setArePagesDeleted(row.getArePagesDeleted());
+    return row.hasSeal() ? copy.setSeal(row.getSeal()) : copy;
   }
 
   private boolean needsNoMark(WinnerPart part) {

@@ -22,6 +22,7 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ImportedOutcome;
 import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
@@ -100,6 +101,11 @@ public final class RestoreRequests {
               repairs
                   .commitRepair(request.getCommitRepair())
                   .setAttemptId(Restores.computeRequestDigest(request)));
+      case IMPORT_LATE_OUTCOME -> {
+        checkLateOutcome(request.getImportLateOutcome().getDecision());
+        yield importOutcome(
+            request, request.getImportLateOutcome().toBuilder().setIsLate(true).build());
+      }
       case STORE_PLAN_CHUNK -> {
         checkArgument(
             !request.getStorePlanChunk().getContent().isEmpty(), ReasonCode.PLAN_CHUNK_EMPTY);
@@ -226,7 +232,7 @@ public final class RestoreRequests {
   private @Nullable ByteString executeImportStep(RestoreRequest request) throws RefusalException {
     switch (request.getStepCase()) {
       case IMPORT_OUTCOME -> {
-        return importOutcome(request);
+        return importOutcome(request, request.getImportOutcome());
       }
       case RECORD_HEADS -> {
         return encodeAnswer(
@@ -314,9 +320,39 @@ public final class RestoreRequests {
     }
   }
 
-  private @Nullable ByteString importOutcome(RestoreRequest request) throws RefusalException {
-    DecisionKey decision = request.getImportOutcome().getDecision();
-    DecisionOutcome imported = request.getImportOutcome().getOutcome();
+  /** Refuses an undecided decision for which another outcome may exist, or be on its way. */
+  private void checkLateOutcome(DecisionKey decision) throws RefusalException {
+    if (state.restores.isSuspended()) {
+      state.restores.checkImporting(state.restores.getRestartEpoch());
+    }
+    try {
+      state.ownership.checkHome(decision, /* isAdmission= */ true);
+      RowKey decisionId = DecisionIds.createDecisionId(decision);
+      if (DecisionIndex.isDecided(state.decisions.getRow(decisionId))) {
+        return;
+      }
+      state.ownership.checkDate(decision, state.decisions.findRetentionDate(decisionId));
+      checkArgument(
+          state.reservations.findBoundAttempt(decision) == null,
+          ReasonCode.LATE_OUTCOME_ATTEMPT_BOUND);
+      // A retry with an implicit date decides the name on a later date.
+      DecisionKey latest = decision.toBuilder().setDate(MAX_TIMESTAMP).build();
+      long date =
+          state.decisions.resolveImplicitDate(
+              latest, DecisionIds.createDecisionId(latest), state.rules);
+      checkArgument(
+          decision.getIsCompensation() || date == MAX_TIMESTAMP || date < decision.getDate(),
+          ReasonCode.LATE_OUTCOME_ON_OTHER_DATE,
+          date);
+    } catch (RefusalException exception) {
+      throw new RefusalException(ErrorCode.INVALID_ARGUMENT, exception.getReason());
+    }
+  }
+
+  private @Nullable ByteString importOutcome(RestoreRequest request, ImportedOutcome step)
+      throws RefusalException {
+    DecisionKey decision = step.getDecision();
+    DecisionOutcome imported = step.getOutcome();
     state.ownership.checkCertifier(decision, state.group);
     checkArgument(
         imported.getKind() != OutcomeKind.OUTCOME_KIND_UNSPECIFIED
@@ -336,8 +372,9 @@ public final class RestoreRequests {
     }
     RowKey decisionId = DecisionIds.createDecisionId(decision);
     DecisionRow.Builder row = state.decisions.getRow(decisionId).toBuilder();
-    if (!DecisionIndex.isDecided(row.build())) {
-      row.setOutcome(imported);
+    boolean isNew = !DecisionIndex.isDecided(row.build());
+    if (isNew) {
+      row.setOutcome(imported).setIsLate(step.getIsLate());
       if (imported.getSequence() == 0) {
         row.getOutcomeBuilder().setEpoch(state.epoch).setSequence(state.sequence);
       }
@@ -348,12 +385,17 @@ public final class RestoreRequests {
           .filter(part -> part.getGroup() != state.group)
           .forEach(part -> state.retention.recordCommit(part.getGroup(), decision.getDate()));
     }
-    limitGuaranteedLeaseEnd(request, decision);
-    return Results.encodeVerdict(
+    if (isNew || !request.hasImportLateOutcome()) {
+      limitGuaranteedLeaseEnd(request, decision);
+    }
+    Verdict.Builder verdict =
         Verdict.newBuilder()
             .setDecision(decision)
-            .setAttemptId(Restores.computeRequestDigest(request))
-            .setOutcome(row.getOutcome()));
+            .setAttemptId(Restores.computeRequestDigest(request));
+    return Results.encodeVerdict(
+        state.rules.reportsRetentionOfImportedOutcomes()
+            ? state.decisions.addOutcome(verdict, decisionId, row.getOutcome())
+            : verdict.setOutcome(row.getOutcome()));
   }
 
   private void reinstateResult(ReinstatedResult result) throws RefusalException {

@@ -325,6 +325,14 @@ public final class ExecutionRules {
     return version.isAtLeast(V4);
   }
 
+  public boolean repairsMovedParts() {
+    return version.isAtLeast(V5);
+  }
+
+  public boolean reportsRetentionOfImportedOutcomes() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean checksImportedCommits() {
     return version.isAtLeast(V3);
   }

@@ -299,6 +299,7 @@ public final class ZoneMoveRequests {
           status.setImportedPage(page);
         }
       }
+      case RECORD_COMMITS -> status.setRecordedCommits(request.getRecordCommits());
       case ACTIVATE -> {
         if (!isCancelled && !row.hasSeal()) {
           activateZone(move, verifySeal(move, request.getActivate()));

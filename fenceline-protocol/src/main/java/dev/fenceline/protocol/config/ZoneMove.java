@@ -35,11 +35,27 @@ public record ZoneMove(int id, String selector, int source, int target, State st
 
   /** Returns whether the selector matches the name, in whichever group that zone is. */
   public boolean matchesName(String zoneOrResource) {
-    if (selectsAllZones()) {
+    return matchesName(selector, zoneOrResource);
+  }
+
+  public static boolean matchesName(String selector, String zoneOrResource) {
+    if (selector.endsWith("/*")) {
       return zoneOrResource.regionMatches(0, selector, 0, selector.length() - 1);
     }
     return zoneOrResource.startsWith(selector)
         && (zoneOrResource.length() == selector.length()
             || zoneOrResource.charAt(selector.length()) == '/');
+  }
+
+  public boolean overlapsSelector(String other) {
+    return matchesName(other) || matchesName(other, selector);
+  }
+
+  /** Returns whether {@code later} has taken all of this move's zones from the target again. */
+  public boolean isSupersededBy(ZoneMove later) {
+    return later.id > id
+        && later.state == State.COMPLETED
+        && later.source == target
+        && later.matchesName(selector);
   }
 }

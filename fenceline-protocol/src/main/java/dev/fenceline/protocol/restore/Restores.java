@@ -8,13 +8,17 @@ import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Candidate;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartReference;
 import dev.fenceline.protocol.wire.ReasonCode;
@@ -215,6 +219,19 @@ public final class Restores {
         .setCommitTimestamp(applied.getCommitTimestamp())
         .setPart(describePart(group, applied.getPart()))
         .build();
+  }
+
+  /**
+   * Lists the effects that the repair of {@code missing} commits. Throws if its part is malformed.
+   */
+  public static List<Effect> listRepairEffects(MissingPart missing) {
+    return PartCodec.decodePart(missing.getPart().toByteArray()).stream()
+        .filter(effect -> !(effect instanceof Effect.ExternalCommand))
+        .filter(
+            effect ->
+                missing.getMovedSelectorsList().stream()
+                    .noneMatch(selector -> ZoneMove.matchesName(selector, effect.resource())))
+        .toList();
   }
 
   public static DecisionKey getCompensation(DecisionKey decision) {

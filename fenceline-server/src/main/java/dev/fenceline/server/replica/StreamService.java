@@ -6,12 +6,14 @@ import dev.fenceline.protocol.Fragments;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Refusal;
 import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.protocol.wire.StreamRequest;
@@ -129,6 +131,9 @@ final class StreamService {
     List<CommittedBlock> recent = chain.listRecentBlocks(fromSequence);
     StreamPage.Builder page =
         recent.isEmpty() ? readStoredPage(fromSequence) : createRecentPage(recent);
+    if (hasProofOfEarlierHistory(page)) {
+      page.clearProof();
+    }
     if (page.getBlocksCount() == 1
         && page.getBlocks(0).getSerializedSize() > Limits.MAX_FRAGMENT_BYTES) {
       page.setFragment(
@@ -141,6 +146,19 @@ final class StreamService {
     }
     sendPage(connection, fromSequence, page);
     return true;
+  }
+
+  /**
+   * A backup from an unfinished import keeps blocks above the restore point. Only a proof of the
+   * new history tells them from lost ones.
+   */
+  private boolean hasProofOfEarlierHistory(StreamPage.Builder page) {
+    Receipt head = chain.getEngine().getLastReceipt();
+    if (head.getRestoresCount() == 0 || page.getProof().getReceiptsCount() == 0) {
+      return false;
+    }
+    Receipt proven = Restores.parseFirstReceipt(page.getProof());
+    return Restores.findLoss(head, proven.getEpoch(), proven.getSequence()) != null;
   }
 
   /** A block that needs fragments is the only one of its page. */

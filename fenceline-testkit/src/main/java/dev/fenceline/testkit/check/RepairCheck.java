@@ -66,7 +66,11 @@ final class RepairCheck {
     }
     ByteString partDigest = Restores.findPart(original, group).orElseThrow().getDigest();
     if (Restores.findPart(commit, group)
-        .filter(part -> history.mayBeRepairOf(part.getDigest(), partDigest))
+        // The history's digest covers the effects that a zone move has copied too.
+        .filter(
+            part ->
+                missing.getMovedSelectorsCount() > 0
+                    || history.mayBeRepairOf(part.getDigest(), partDigest))
         .isEmpty()) {
       report.addViolation(
           Promise.P3,

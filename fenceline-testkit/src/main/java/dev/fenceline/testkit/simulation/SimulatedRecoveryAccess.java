@@ -1,11 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.admin.GroupStatuses;
-import dev.fenceline.admin.restore.PageListener;
 import dev.fenceline.admin.restore.RecoveryAccess;
-import dev.fenceline.client.stream.GroupStream;
-import dev.fenceline.client.stream.StreamConsumer;
-import dev.fenceline.client.stream.StreamPosition;
 import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -13,24 +9,18 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.MembershipChanges;
-import dev.fenceline.protocol.runtime.Connection;
-import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
-import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's process. Each wait runs the simulation, and the process can die at any of them.
@@ -43,34 +33,13 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
     private static final long serialVersionUID = 1;
   }
 
-  /** The client and the stream consumer share the operator's connections. */
-  private record SharedEndpoint(Endpoint client, Endpoint streams) implements Endpoint {
-    @Override
-    public void onConnected(Connection connection) {
-      client.onConnected(connection);
-      streams.onConnected(connection);
-    }
-
-    @Override
-    public void onFrame(Connection connection, Frame frame) {
-      client.onFrame(connection, frame);
-      streams.onFrame(connection, frame);
-    }
-
-    @Override
-    public void onDisconnected(Connection connection) {
-      client.onDisconnected(connection);
-      streams.onDisconnected(connection);
-    }
-  }
-
   private final SimulatedCluster cluster;
   private final MembershipOperator membership;
   private final List<SimulatedRecord> records;
   private final Runnable onPlanSigned;
   private final SplittableRandom random;
   private final CertificateVerifier verifier;
-  private @Nullable StreamConsumer streams;
+  private final OperatorStreams streams;
   private int remainingStepCount;
 
   /**
@@ -93,16 +62,7 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
     random = cluster.splitRandom();
     verifier =
         new CertificateVerifier(cluster.getMembership(), cluster.createKeyring(Principal.OPERATOR));
-    cluster
-        .getOperator()
-        .setEndpointWrapper(
-            (environment, client) -> {
-              streams =
-                  new StreamConsumer(
-                      environment,
-                      fork -> cluster.recordAlarm(Principal.OPERATOR, fork.evidence()));
-              return new SharedEndpoint(client, streams);
-            });
+    streams = new OperatorStreams(cluster);
     cluster.getOperator().changeOptions(options -> options.withTimeout(TIMEOUT));
     fetchMembership();
   }
@@ -206,19 +166,7 @@ final class SimulatedRecoveryAccess implements RecoveryAccess {
 
   @Override
   public Page readPage(int group, long afterSequence) throws IOException {
-    PageListener listener = new PageListener(afterSequence);
-    CompletableFuture<GroupStream> stream = new CompletableFuture<>();
-    SimulatedProcess process = cluster.getOperator().getProcess();
-    process.execute(
-        () ->
-            stream.complete(
-                Objects.requireNonNull(streams)
-                    .subscribe(group, StreamPosition.afterSequence(afterSequence), listener)));
-    try {
-      return awaitResult(listener.getPage());
-    } finally {
-      process.execute(() -> stream.join().close());
-    }
+    return awaitResult(streams.readPage(group, afterSequence));
   }
 
   @Override

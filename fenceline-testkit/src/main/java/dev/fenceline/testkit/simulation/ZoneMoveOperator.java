@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import dev.fenceline.admin.GroupStatuses;
+import dev.fenceline.admin.restore.RecoveryAccess;
 import dev.fenceline.admin.zone.ZoneMoveAccess;
 import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.client.ClusterOperations;
@@ -201,6 +202,7 @@ final class ZoneMoveOperator {
   private final class Access implements ZoneMoveAccess {
     private final long deadlineNanos;
     private final SimulatedProcess process;
+    private final OperatorStreams streams = new OperatorStreams(cluster);
 
     Access(long deadlineNanos) {
       this.deadlineNanos = deadlineNanos;
@@ -230,6 +232,11 @@ final class ZoneMoveOperator {
     @Override
     public Certificate submitRestoreStep(int group, RestoreRequest step) throws IOException {
       return awaitResult(getOperations().submitRestoreStep(group, step));
+    }
+
+    @Override
+    public RecoveryAccess.Page readPage(int group, long afterSequence) throws IOException {
+      return awaitResult(streams.readPage(group, afterSequence));
     }
 
     @Override

@@ -1,20 +1,24 @@
 package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,13 +53,39 @@ class ZoneRestoreScenarioTest {
   }
 
   @Test
-  void refusesASourceWhoseBackupPrecedesTheMoveWithoutARecord(@TempDir Path directory) {
+  void appliesARetryOnceAfterARestoreOfTheSourceWithoutARecord(@TempDir Path directory) {
+    List<DecisionId> decisions = new ArrayList<>();
+    for (int group = 0; group < 2; group++) {
+      decisions.add(findDecisionIn(group));
+      scenario.awaitCommit(commitLine(decisions.getLast(), group));
+    }
     ZoneMove move = moveZone();
-    backups.get(move.source()).restartGroup();
+    operator.loseExternalService();
+    backups.get(move.source()).restartFromLastBackup();
+    acceptRestore(directory, move.source());
+    cluster.runFor(Duration.ofSeconds(10));
 
-    assertThatThrownBy(() -> acceptRestore(directory, move.source()))
-        .hasMessageContaining("acceptances keep failing")
-        .hasMessageContaining("the move of " + move.selector());
+    scenario.awaitCommit(commitLine(decisions.get(move.source()), move.source()));
+
+    FencelineClient client = cluster.getCoordinator(0).getClient();
+    assertThat(scenario.awaitResult(client.readResource(getAccount(move.source()))).balance())
+        .isEqualTo(1 + move.source());
+  }
+
+  /** Returns a decision whose home is in {@code group}, outside the zone that the test moves. */
+  private DecisionId findDecisionIn(int group) {
+    String home =
+        IntStream.range(0, 100)
+            .mapToObj(index -> ClusterPlan.TERMINAL + "/office-" + index)
+            .filter(zone -> cluster.getConfig().getGroup(zone) == group)
+            .findFirst()
+            .orElseThrow();
+    return cluster.getCoordinator(0).getClient().createDecisionId(home, "fee");
+  }
+
+  private CompletableFuture<Outcome> commitLine(DecisionId decision, int group) {
+    Branch line = Branch.of(new Effect.PostLedgerLine(getAccount(group), 1 + group, 0, ""));
+    return cluster.getCoordinator(0).getClient().commit(decision, List.of(line));
   }
 
   @Test

@@ -1,0 +1,224 @@
+package dev.fenceline.admin.restore;
+
+import static dev.fenceline.admin.restore.Planner.createLine;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.admin.zone.ZoneMover;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
+import dev.fenceline.server.storage.backup.BackupManifest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** Restores around a move of {@code T01/z0} from group 0 to group 1, without a ledger shard. */
+class MovedZoneRestoreTest extends RecoveryTestBase {
+  private static final String ZONE = "T01/z0";
+
+  private final EngineZoneMoveAccess access = new EngineZoneMoveAccess(cluster);
+  private final ZoneMover mover = access.createMover();
+
+  /** Another zone of group 0. */
+  private final String otherZone =
+      IntStream.range(0, 100)
+          .mapToObj(index -> "T01/office-" + index)
+          .filter(zone -> cluster.config.getGroup(zone) == 0)
+          .findFirst()
+          .orElseThrow();
+
+  @BeforeEach
+  void replaceShardWithApplication() throws IOException {
+    List.of(0, 1, 2).forEach(cluster::appendBlock);
+    var application =
+        new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of(), List.of(0, 1, 2));
+    cluster.publishChange(
+        MembershipChanges.createMemberChange(cluster.config, EngineCluster.LEDGER, application), 0);
+    List.of(0, 1, 2).forEach(cluster::awaitMembership);
+  }
+
+  /** With {@code losesSource}, only the source's backup from after the purge survives. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importsAPurgedZoneFromTheBlocksOfTheSource(boolean losesSource) throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLine(0));
+    purgeCopy(moveZone(0, 1));
+    restoreGroup(1, 1);
+    if (losesSource) {
+      restoreGroup(0, getSequence(0));
+    }
+
+    resumeGroups(List.of());
+
+    assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isOne();
+    assertThat(cluster.groups.get(1).readOutcome(run.getDecision()).getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  @Test
+  void signsNothingWithoutThePagesSoThatALaterBackupStaysUsable() throws IOException {
+    EngineGroup target = losePages();
+
+    assertRefused(
+        List.of(), "UNREACHABLE: the move of T01/z0: the backup of group=1 lacks the zone");
+
+    assertThat(cluster.getLog().listRestores(1)).isEmpty();
+    assertThat(Restores.awaitsAcceptance(cluster.groups.get(1).engine.getLastReceipt())).isTrue();
+    cluster.restoreGroup(target, target.blocks.size());
+    resumeGroups(List.of());
+    assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isOne();
+  }
+
+  @Test
+  void restoresSourceAfterWaivedMove() throws IOException {
+    losePages();
+    cluster.acceptsLosses = true;
+    assertThat(resumeGroups(List.of()).summary()).contains("ACCEPTED LOSS: 1:move-2");
+    cluster.acceptsLosses = false;
+
+    restoreGroup(0, getSequence(0));
+    resumeGroups(List.of());
+
+    assertThat(readResource(1, ZONE + "/account").getRefusal().getCode())
+        .isEqualTo(ErrorCode.ZONE_MOVING);
+    assertThat(readResource(0, ZONE + "/account").getRefusal().getCode())
+        .isEqualTo(ErrorCode.ZONE_MOVED);
+    assertThat(readResource(1, "T01/z1/account").hasResource()).isTrue();
+    assertThatIOException()
+        .isThrownBy(() -> moveZone(1, 2))
+        .withMessageContaining("has lost T01/z0");
+  }
+
+  @Test
+  void needsNoPagesOfAZoneThatHasLeftAgain() throws IOException {
+    planner.commitEffects(0, false, createLine(0));
+    purgeCopy(moveZone(0, 1));
+    cluster.pruneBlocks();
+    moveZone(1, 2);
+    restoreGroup(1, 1);
+    cluster.acceptsLosses = true;
+
+    assertThat(resumeGroups(List.of()).summary()).doesNotContain("lacks the zone");
+    assertThat(readResource(2, ZONE + "/account").getResource().getBalance()).isOne();
+  }
+
+  @Test
+  void refusesPurgeDuringAcceptance() throws IOException {
+    ZoneMove move = moveZone(0, 1);
+    restoreGroup(1, 1);
+    cluster.awaitMembership(1);
+
+    assertThatIOException()
+        .isThrownBy(() -> purgeCopy(move))
+        .withMessageContaining("group=1 was restored");
+  }
+
+  /** 300 commits need two pages of names. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void keepsTheWinnersWhoseEffectsOnlyTheTargetHas(int commitCount) throws IOException {
+    List<Planner.Run> runs =
+        IntStream.range(0, commitCount).mapToObj(_ -> commitInOtherZone(createLine(0))).toList();
+    moveZone(0, 1);
+    restoreGroup(0, 1);
+
+    resumeGroups(List.of());
+
+    runs.forEach(this::assertKeepsWinner);
+    assertThat(readResource(1, ZONE + "/account").getResource().getBalance())
+        .isEqualTo(commitCount);
+  }
+
+  /** The source fails between the seal and the names, so the acceptance would complete the move. */
+  @Test
+  void signsNothingWithoutTheNamesOfTheMovedCommits() throws IOException {
+    commitInOtherZone(createLine(0));
+    access.isStepLost = ZoneMoveRequest::hasRecordCommits;
+    assertThatIOException().isThrownBy(() -> moveZone(0, 1)).withMessage("timeout");
+    restoreGroup(0, 1);
+
+    assertRefused(
+        List.of(), "--accept-loss 0:move-2 gives up that source: those decisions are undecided");
+
+    assertThat(cluster.getLog().listRestores(0)).isEmpty();
+  }
+
+  @CartesianTest
+  void repairsOnlyTheEffectsOutsideTheZone(
+      @Values(booleans = {false, true}) boolean isHomeMoved,
+      @Values(booleans = {false, true}) boolean isHistoryLate)
+      throws IOException {
+    Effect[] effects = {createLine(0), new Effect.PostLedgerLine(otherZone + "/account", 1, 0, "")};
+    Planner.Run run =
+        isHomeMoved ? planner.commitEffects(0, false, effects) : commitInOtherZone(effects);
+    moveZone(0, 1);
+    restoreGroup(0, 1);
+
+    resumeGroups(isHistoryLate ? List.of() : saveHistory(run));
+
+    assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.REPAIRED);
+    assertThat(readResource(0, otherZone + "/account").getResource().getBalance()).isOne();
+    assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isOne();
+  }
+
+  /** Restores the target from before the move, and returns it as it was. */
+  private EngineGroup losePages() throws IOException {
+    planner.commitEffects(0, false, createLine(0));
+    purgeCopy(moveZone(0, 1));
+    cluster.pruneBlocks();
+    EngineGroup target = cluster.groups.get(1);
+    restoreGroup(1, 1);
+    return target;
+  }
+
+  private Planner.Run commitInOtherZone(Effect... effects) {
+    DecisionKey decision =
+        DecisionKey.newBuilder()
+            .setHome(otherZone)
+            .setDate(cluster.timeMs / 60_000 * 60)
+            .setName("fee-" + planner.runs.size())
+            .build();
+    Planner.Run run = planner.startAttempt(decision, false, List.of(List.of(effects)));
+    planner.deliverMessages(_ -> true);
+    return run;
+  }
+
+  private ZoneMove moveZone(int source, int target) throws IOException {
+    ZoneMoveStart start =
+        ZoneMoveStart.newBuilder().setSelector(ZONE).setSource(source).setTarget(target).build();
+    return mover.finishMove(mover.startMove(start)).move();
+  }
+
+  private void purgeCopy(ZoneMove move) throws IOException {
+    mover.purgeCopy(
+        move,
+        List.of(
+            new BackupManifest(
+                1, "", move.target(), 0, "", 0, 0, Long.MAX_VALUE, Map.of(), List.of())));
+  }
+
+  private Answer readResource(int group, String resource) {
+    Query.Builder query = Query.newBuilder();
+    query.getResourceBuilder().setResource(resource);
+    return cluster.groups.get(group).readAnswer(query);
+  }
+}
