@@ -17,6 +17,7 @@ public record ExecutorOptions(
     Predicate<String> resourceFilter,
     int maxClaimedCommands,
     boolean acknowledgesBlocks) {
+  @SuppressWarnings("UnnecessaryLambda") // hasResourceFilter compares its identity.
   private static final Predicate<String> ALL_RESOURCES = resource -> true;
 
   public ExecutorOptions {
