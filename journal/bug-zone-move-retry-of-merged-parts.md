@@ -7,6 +7,6 @@
 **Fix.** A commit encodes such a branch under the latest earlier map in which it fits. It then takes the path of that launch: it reads the outcome, and fails only without one.
 That path now also checks the limit of 32 groups, which a move that splits parts can exceed. No test reaches that case.
 
-**Still open.** The compensation needs a part above the protocol's limit, or two parts in one group. Dropping the memos would help ledger lines but not leases, and would change what is recorded.
+**The compensation** was [fixed later](bug-merged-parts-cannot-be-compensated.md). It seemed to need a part above the protocol's limit, or two parts in one group. Dropping the memos would help ledger lines but not leases, and would change what is recorded.
 
-**Tests.** `MovedZoneClientScenarioTest.returnsOwnWinnerWhosePartsAMoveMergesBeyondTheLimit`. `compensatesPartsThatAMoveMergesBeyondTheLimit` is expected to fail.
+**Tests.** `MovedZoneClientScenarioTest.returnsOwnWinnerWhosePartsAMoveMergesBeyondTheLimit`.

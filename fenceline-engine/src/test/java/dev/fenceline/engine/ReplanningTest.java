@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.EffectFailure;
 import dev.fenceline.protocol.wire.FailureReason;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -57,6 +58,25 @@ class ReplanningTest {
     assertThat(findFailure(releaseLease(BERTH, 5)).hasConflictingLease()).isFalse();
     assertThat(findFailure(releaseLease(BERTH, 0), releaseLease(BERTH, 0)).hasConflictingLease())
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"T02/z0/berth", "T02/z1/berth"})
+  void recordsNoLeaseOrWindowOfAnotherTerminalInARejection(String berth) {
+    List<EffectFailure> failures = new ArrayList<>();
+    for (Effect obstacle :
+        List.of(acquireLease(berth, 0, 10), new Effect.BlockResource(berth, 0, 10))) {
+      Attempt attempt = cluster.createAttempt(obstacle, acquireLease(berth, 5, 25));
+      TestGroup.Reply verdict =
+          berth.contains("z0")
+              ? cluster.commitAttempt(attempt)
+              : cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
+      failures.addAll(verdict.getOutcome().getFailuresList());
+    }
+
+    assertThat(failures)
+        .hasSize(2)
+        .noneMatch(failure -> failure.hasConflictingLease() || failure.hasBlockedWindow());
   }
 
   @Test

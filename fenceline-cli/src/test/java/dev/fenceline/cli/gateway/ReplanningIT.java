@@ -13,6 +13,7 @@ import dev.fenceline.protocol.json.EffectJson;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.testkit.fixture.SampleBranch;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ class ReplanningIT {
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
     root = directory;
-    cluster = LocalCluster.initialize(root, 2, 1, 1, Map.of());
+    cluster = LocalCluster.initialize(root, 2, 2, 1, Map.of());
     cluster.start();
     gateway =
         GatewayCaller.fromStatus(
@@ -85,6 +86,28 @@ class ReplanningIT {
             .hasToString("{\"start\":100,\"end\":200,\"holder\":\"first\"}");
       }
     }
+  }
+
+  @Test
+  void namesALeaseOfAnotherTerminalOnlyOutsideTheCertificate() throws Exception {
+    String berth = "T02/quay-1/confidential";
+    commitEffects(
+        "foreign",
+        new Effect.AcquireLease(berth, 0, 100, "released"),
+        new Effect.AcquireLease(berth, 100, 200, "secret-carrier"));
+    Effect[] effects = {
+      new Effect.ReleaseLease(berth, 0, "released"), new Effect.AcquireLease(berth, 50, 300, "b")
+    };
+
+    JsonNode rejection =
+        gateway.postJson("/v1/decisions/commit", createCommit("diversion", effects), 200);
+    assertThat(rejection.at("/failures/0/conflicting_lease"))
+        .hasToString("{\"start\":100,\"end\":200,\"holder\":\"secret-carrier\"}");
+    assertThat(lookUpEffects("diversion").at("/certificate/bytes").asText())
+        .asBase64Decoded()
+        .asString(StandardCharsets.ISO_8859_1)
+        .contains("diversion")
+        .doesNotContain("secret-carrier");
   }
 
   @Test

@@ -76,7 +76,10 @@ class ZoneMoveIT {
         ledger = shards;
         runCommand("group add").getOutput();
         runCommand("cluster start").getOutput();
-        moveUnderLoad();
+        ObjectNode launchedCommit = moveUnderLoad();
+        runCommand("cluster stop --only coordinator-0").getOutput();
+        runCommand("cluster start").getOutput();
+        checkRetryWithLaunchedIds(launchedCommit);
         assertThat(runCommand("zone move T01/unused --to 1").getOutput())
             .contains("T01/unused had no data in group 0")
             .doesNotContain("Moved");
@@ -86,7 +89,8 @@ class ZoneMoveIT {
     }
   }
 
-  private void moveUnderLoad() throws Exception {
+  /** Returns a request that has committed a launch from before the first move. */
+  private ObjectNode moveUnderLoad() throws Exception {
     Outcome.Committed early = commitBranch("early");
     Outcome.Committed reversed = commitBranch("reversed");
     ledger.setOutage(CRANE, true, "broken").join();
@@ -111,6 +115,7 @@ class ZoneMoveIT {
                         .size()
                     == 5);
 
+    ObjectNode launchedCommit;
     try (Stream<String> events = gateway.openStream("/v1/effects?prefix=" + ACCOUNT)) {
       Iterator<String> lines = events.iterator();
       String earlyCursor =
@@ -120,7 +125,7 @@ class ZoneMoveIT {
               .orElseThrow()
               .substring("id: ".length());
       commitBranch("before");
-      ObjectNode launchedCommit = launchOverHttp();
+      launchedCommit = launchOverHttp();
       moveZoneWithDelayedEnd();
 
       assertThat(listOutages(0)).containsExactly(OTHER_CRANE);
@@ -163,6 +168,7 @@ class ZoneMoveIT {
     assertThat(report.get("refused").asInt() + report.get("unknown").asInt()).isZero();
     runCommand("check --history " + root.resolve("history")).getOutput();
     runCommand("audit").getOutput();
+    return launchedCommit;
   }
 
   /** The lock keeps the command from signing the end, so the log still names the source. */
@@ -199,7 +205,12 @@ class ZoneMoveIT {
     ObjectNode commit = Json.MAPPER.createObjectNode().put("home", ZONE).put("name", "by-id");
     ObjectNode launch = commit.deepCopy();
     var line = new Effect.PostLedgerLine(ZONE + "/by-id", 1, 0, "");
-    launch.putArray("branches").addObject().set("effects", EffectJson.formatEffects(List.of(line)));
+    // The move splits this part, and the record then has its effects in another order.
+    var otherLine = new Effect.PostLedgerLine("T01/unmoved/by-id", 1, 0, "");
+    launch
+        .putArray("branches")
+        .addObject()
+        .set("effects", EffectJson.formatEffects(List.of(line, otherLine, line)));
     commit
         .putArray("branch_ids")
         .add(gateway.postJson("/v1/decisions/launch", launch, 200).at("/branches/0/branch_id"));

@@ -36,6 +36,7 @@ import dev.fenceline.client.internal.query.Operations;
 import dev.fenceline.client.internal.query.Queries;
 import dev.fenceline.client.internal.query.SnapshotOpener;
 import dev.fenceline.protocol.InputRules;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -91,7 +92,7 @@ public final class ClientNode implements ClientEndpoint {
             sessions,
             router,
             encoder,
-            this::readFirstLease,
+            this::readLeases,
             this::readOutcomeAnswer);
     this.operations = new Operations(environment, dispatcher, sessions, router);
     this.queries = new Queries(coordinator, router, encoder, operations);
@@ -266,8 +267,9 @@ public final class ClientNode implements ClientEndpoint {
     return queries.readOutcomeAnswer(id);
   }
 
-  private CompletableFuture<ResourceState> readFirstLease(String resource, TimeWindow window) {
-    return queries.readResource(resource, window, 1);
+  /** Reads more leases than the earlier effects of a branch can release. */
+  private CompletableFuture<ResourceState> readLeases(String resource, TimeWindow window) {
+    return queries.readResource(resource, window, Limits.MAX_EFFECTS_PER_BRANCH);
   }
 
   /**

@@ -89,10 +89,7 @@ final class AttemptEvaluation {
     boolean isBlockedHere = false;
     if (partBytes != null) {
       part = state.resources.resolvePart(attempt, partBytes);
-      CandidateVote own = LeaseOrigins.findMismatch(state, attempt, part);
-      if (own == null) {
-        own = state.admission.assessPart(part, decisionId, coordinator, age);
-      }
+      CandidateVote own = CandidateVoter.assessPart(state, attempt, part, decisionId, age);
       if (own.getStatus() == CandidateStatus.INFEASIBLE) {
         failures.add(own.getFailure());
         return null;

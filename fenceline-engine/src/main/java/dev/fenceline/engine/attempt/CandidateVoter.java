@@ -7,6 +7,7 @@ import dev.fenceline.engine.group.GroupState;
 import dev.fenceline.engine.resource.ReservedAttempt;
 import dev.fenceline.engine.resource.ResolvedPart;
 import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.VoteTally;
@@ -48,7 +49,7 @@ final class CandidateVoter {
       CandidateVote candidate =
           part == null
               ? CandidateVote.getDefaultInstance()
-              : assessPart(attempt, part, decisionId, age);
+              : assessPart(state, attempt, part, decisionId, age);
       boolean isReserved = candidate.getStatus() == CandidateStatus.RESERVED;
       if (state.rules.retainsCommitsByLeaseEnd()
           && !attempt.isCompensation()
@@ -106,12 +107,29 @@ final class CandidateVoter {
     return castVote;
   }
 
-  private CandidateVote assessPart(
-      ParsedAttempt attempt, ResolvedPart part, RowKey decisionId, long age)
+  /** Reserves nothing. */
+  static CandidateVote assessPart(
+      GroupState state, ParsedAttempt attempt, ResolvedPart part, RowKey decisionId, long age)
       throws RefusalException {
     CandidateVote mismatch = LeaseOrigins.findMismatch(state, attempt, part);
-    return mismatch != null
-        ? mismatch
-        : state.admission.assessPart(part, decisionId, attempt.getCoordinator(), age);
+    CandidateVote vote =
+        mismatch != null
+            ? mismatch
+            : state.admission.assessPart(part, decisionId, attempt.getCoordinator(), age);
+    return vote.hasFailure() && state.rules.hidesConflictsOfOtherTerminals()
+        ? hideForeignConflict(vote, part, attempt.attempt().getDecision().getHome())
+        : vote;
+  }
+
+  /** A failure enters the home's results, whose readers need no grant for another terminal. */
+  private static CandidateVote hideForeignConflict(
+      CandidateVote vote, ResolvedPart part, String home) {
+    String resource = part.effects.get(vote.getFailure().getEffectIndex()).resource.getName();
+    if (Names.getTerminal(resource).equals(Names.getTerminal(home))) {
+      return vote;
+    }
+    return vote.toBuilder()
+        .setFailure(vote.getFailure().toBuilder().clearConflictingLease().clearBlockedWindow())
+        .build();
   }
 }

@@ -229,6 +229,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V4);
   }
 
+  public boolean hidesConflictsOfOtherTerminals() {
+    return version.isAtLeast(V5);
+  }
+
   // Dates and retention
 
   public boolean redirectsImplicitDates() {

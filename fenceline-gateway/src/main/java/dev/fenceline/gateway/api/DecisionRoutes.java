@@ -20,16 +20,22 @@ import dev.fenceline.gateway.http.Response;
 import dev.fenceline.gateway.http.Router;
 import dev.fenceline.gateway.status.BranchLog;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.json.JsonFields;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** The routes under {@code /v1/decisions}. */
@@ -40,6 +46,11 @@ public final class DecisionRoutes {
   /** Below the usual idle timeout of a proxy. */
   private static final long MAX_WAIT_MS = 30_000;
 
+  private static final Executor SEARCH_EXECUTOR =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("launched-id-search").daemon().factory());
+
+  private final Scheduler scheduler;
   private final FencelineClient client;
   private final LedgerClient ledger;
   private final LaunchRegistry launches;
@@ -49,6 +60,7 @@ public final class DecisionRoutes {
   /** {@code client} must complete its futures on the thread of {@code scheduler}. */
   public DecisionRoutes(
       FencelineClient client, LedgerClient ledger, Scheduler scheduler, BranchLog branchLog) {
+    this.scheduler = scheduler;
     this.branchLog = branchLog;
     this.client = client;
     this.ledger = ledger;
@@ -241,7 +253,7 @@ public final class DecisionRoutes {
     Outcome unknown = new Outcome.Unknown(id, "the home group did not answer", 0);
     return client
         .readOutcome(id)
-        .<Outcome>thenApply(
+        .thenCompose(
             outcome ->
                 applyRanking(
                     id, ranking, outcome.orElseThrow(DecisionRoutes::createMissingLaunchProblem)))
@@ -259,17 +271,41 @@ public final class DecisionRoutes {
    * With an implicit date, or after a zone move, {@code ranking} may name the winner's effects
    * under another id.
    */
-  private Outcome applyRanking(DecisionId id, List<BranchId> ranking, Outcome.Certified recorded) {
+  private CompletableFuture<Outcome> applyRanking(
+      DecisionId id, List<BranchId> ranking, Outcome.Certified recorded) {
     Outcome outcome = recorded.applyRanking(aliases.resolveIds(ranking));
-    if (outcome instanceof Outcome.Conflict(var winner)
-        && (id.isDateImplicit() || !client.getConfig().getShardMap().moves().isEmpty())) {
-      throw new Problem(
-          409,
-          "NOT_LAUNCHED",
-          "the launch has ended, and the decision with date=%d has committed branch %s; commit with branches to compare their effects with it"
-              .formatted(winner.decision().date(), winner.branchId()));
+    ShardMap shardMap = client.getConfig().getShardMap();
+    if (!(outcome instanceof Outcome.Conflict(var winner))
+        || (!id.isDateImplicit() && shardMap.moves().isEmpty())) {
+      return CompletableFuture.completedFuture(outcome);
     }
-    return outcome;
+    var notLaunched =
+        new Problem(
+            409,
+            "NOT_LAUNCHED",
+            "the launch has ended, and the decision with date=%d has committed branch %s; commit with branches to compare their effects with it"
+                .formatted(winner.decision().date(), winner.branchId()));
+    if (shardMap.moves().isEmpty()) {
+      throw notLaunched;
+    }
+    var search = new LaunchedIdSearch(Set.copyOf(List.of(id, winner.decision())), ranking);
+    return client
+        .lookUpEffects(winner.decision())
+        .thenApplyAsync(
+            lookup ->
+                search.findLaunchedId(
+                    winner.decision(), winner.branchId(), lookup.effects(), shardMap),
+            SEARCH_EXECUTOR)
+        // A commit with branches needs neither the other groups nor their grants.
+        .exceptionally(_ -> Optional.empty())
+        .thenApplyAsync(
+            launchedId -> {
+              List<BranchId> ids = new ArrayList<>(ranking);
+              Collections.replaceAll(
+                  ids, launchedId.orElseThrow(() -> notLaunched), winner.branchId());
+              return winner.applyRanking(ids);
+            },
+            scheduler::execute);
   }
 
   private CompletableFuture<Response> abortDecision(Request request) {

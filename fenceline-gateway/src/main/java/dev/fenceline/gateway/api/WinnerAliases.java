@@ -9,7 +9,8 @@ import java.util.SequencedMap;
 
 /**
  * The latest winners that have committed under another id than that of their launch, after a zone
- * move. A retry names only the launched id. Use it on the event loop.
+ * move. A retry names only the launched id, which {@link LaunchedIdSearch} may fail to derive. Use
+ * it on the event loop.
  */
 final class WinnerAliases {
   private static final int MAX_COUNT = 16_384;

@@ -154,6 +154,22 @@ final class CompensationScenarioTest {
   }
 
   @Test
+  void skipsAMovedLeaseWithTheBoundsOfAWindowThatItBlocksAgain() {
+    Effect block = new Effect.BlockResource(BERTH, 100, 200);
+    Effect unblock = new Effect.UnblockResource(BERTH, 100, 200);
+    commitEffects("closure", block);
+    commitEffects("booking", unblock, acquireLease(BERTH, 100, 200), block, FEE);
+    commitEffects("move", releaseLease(BERTH), acquireLease(BERTH, 300, 400));
+
+    assertThat(compensateRemainder("booking"))
+        .returns(REVERSED, Compensation::status)
+        .returns(List.of(releaseLease(BERTH)), Compensation::skippedEffects);
+    assertThat(readBalance(FEE.resource())).isZero();
+    assertThat(compensateDecision("closure").reversingEffects()).containsExactly(unblock);
+    assertThat(compensateDecision("closure").status()).isEqualTo(REVERSED);
+  }
+
+  @Test
   void releasesASkippedLeaseThatIsRestoredJustBeforeTheCommit() {
     commitEffects("booking", acquireLease(BERTH, 100, 200), FEE);
     commitEffects("removal", releaseLease(BERTH));

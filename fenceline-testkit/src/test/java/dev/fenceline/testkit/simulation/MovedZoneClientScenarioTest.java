@@ -57,6 +57,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -159,12 +160,45 @@ final class MovedZoneClientScenarioTest {
                 assertThat(failure.getCode()).isEqualTo(FencelineException.Code.INVALID_ARGUMENT));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compensatesPartsThatAMoveMergesBeyondTheLimit(boolean startsDuringFreeze) {
+    scenario.awaitCommit(startCommit(0, "call", createLargeBranch()));
+    freezeZone(2_000);
+    DecisionId id = Scenario.createId("call");
+    CompletableFuture<Compensation> early = startsDuringFreeze ? getClient(0).compensate(id) : null;
+    sealZone();
+    commitLine("after");
+
+    Compensation first = scenario.awaitResult(early != null ? early : getClient(0).compensate(id));
+    assertThat(first.status()).isEqualTo(Compensation.Status.REVERSED);
+    assertThat(first.reversingEffects())
+        .hasSize(100)
+        .allMatch(effect -> ((Effect.PostLedgerLine) effect).memo().equals("m".repeat(512)));
+    assertThat(scenario.awaitResult(getClient(1).compensate(id)).reversingEffects())
+        .isEqualTo(first.reversingEffects());
+    for (Effect line : createLargeBranch().effects()) {
+      assertThat(scenario.awaitResult(getClient(0).readResource(line.resource())).balance())
+          .isZero();
+    }
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A compensation has one part for each group",
+      value = "A compensation has one part for each group, and a holder cannot be shortened",
       withExceptions = CompletionException.class)
-  void compensatesPartsThatAMoveMergesBeyondTheLimit() {
-    scenario.awaitCommit(startCommit(0, "call", createLargeBranch()));
+  void compensatesLeasesWithLongNamesThatAMoveMergesBeyondTheLimit() {
+    List<Effect> leases =
+        IntStream.range(0, 256)
+            .<Effect>mapToObj(
+                index ->
+                    new Effect.AcquireLease(
+                        ClusterPlan.getZone(index % 2) + "/" + "b".repeat(115),
+                        index,
+                        index + 1,
+                        "h".repeat(128)))
+            .toList();
+    scenario.awaitCommit(startCommit(0, "call", new Branch(leases)));
     freezeZone(2_000);
     sealZone();
     commitLine("after");

@@ -96,6 +96,9 @@ public final class Timing {
   /** Between attempts to save evidence of a fork. */
   public static final long EVIDENCE_RETRY_NANOS = 10_000_000_000L;
 
+  /** The longest that a rejection waits for the reads of its conflicting leases. */
+  public static final long CONFLICT_READ_TIMEOUT_NANOS = toNanos(1000);
+
   private Timing() {}
 
   /**

@@ -6,6 +6,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.call.PendingCall;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.client.internal.group.Submission;
 import dev.fenceline.client.internal.group.ZoneRouter;
@@ -15,8 +16,10 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ final class CommitCall extends PendingCall<Outcome>
   private final Attempts attempts;
   private final Verdicts verdicts;
   private final ReleaseCheck releaseCheck;
+  private final ConflictReader conflictReader;
   private final LiveDecision decision;
 
   /** The decision's id, with the kind of date that this call has. */
@@ -60,6 +64,7 @@ final class CommitCall extends PendingCall<Outcome>
       Attempts attempts,
       Verdicts verdicts,
       ReleaseCheck releaseCheck,
+      ConflictReader conflictReader,
       LiveDecision decision,
       DecisionId id,
       List<EncodedBranch> branches,
@@ -68,6 +73,7 @@ final class CommitCall extends PendingCall<Outcome>
     this.attempts = attempts;
     this.verdicts = verdicts;
     this.releaseCheck = releaseCheck;
+    this.conflictReader = conflictReader;
     this.decision = decision;
     this.id = id;
     // A rejection is final, and would make the original decision irreversible.
@@ -89,6 +95,9 @@ final class CommitCall extends PendingCall<Outcome>
   protected void onTick(long nowNanos) {
     if (state instanceof CommitState.Attempting attempting) {
       attempting.run().checkExpiry(nowNanos);
+    } else if (state instanceof CommitState.ReadingConflicts reading
+        && nowNanos - reading.startNanos() >= Timing.CONFLICT_READ_TIMEOUT_NANOS) {
+      complete(reading.createOutcome());
     } else {
       startAttemptIfReady();
     }
@@ -116,7 +125,10 @@ final class CommitCall extends PendingCall<Outcome>
 
   @Override
   protected void interrupt(FencelineException cause) {
-    complete(new Outcome.Unknown(id, String.valueOf(cause.getMessage()), attemptCount));
+    complete(
+        state instanceof CommitState.ReadingConflicts reading
+            ? reading.createOutcome()
+            : new Outcome.Unknown(id, String.valueOf(cause.getMessage()), attemptCount));
   }
 
   @Override
@@ -238,10 +250,29 @@ final class CommitCall extends PendingCall<Outcome>
             request.getRoundTrip(),
             attempts.getNowNanos()));
     List<Infeasibility> failures = isReplay ? List.of() : ranking.getFailures();
-    complete(
-        rankOutcome(
-            Outcomes.createOutcome(
-                verdicts.retention, id, verdict, certificate, isReplay, failures, attemptCount)));
+    Outcome.Certified certified =
+        Outcomes.createOutcome(
+            verdicts.retention, id, verdict, certificate, isReplay, failures, attemptCount);
+    if (certified instanceof Outcome.Rejected rejected) {
+      readConflicts(rejected);
+    } else {
+      complete(rankOutcome(certified));
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void readConflicts(Outcome.Rejected rejected) {
+    List<CompletableFuture<Infeasibility>> reads = new ArrayList<>();
+    var reading = new CommitState.ReadingConflicts(rejected, reads, attempts.getNowNanos());
+    state = reading;
+    for (Infeasibility failure : rejected.failures()) {
+      reads.add(
+          ConflictReader.isHidden(id, failure)
+              ? conflictReader.addConflict(failure, ranking.getEffects(failure.branchId()))
+              : CompletableFuture.completedFuture(failure));
+    }
+    CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> complete(reading.createOutcome()));
   }
 
   private Outcome.Certified rankOutcome(Outcome.Certified outcome) {

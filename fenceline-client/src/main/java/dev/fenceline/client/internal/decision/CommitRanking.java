@@ -5,6 +5,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.EffectFailure;
 import java.util.ArrayList;
@@ -30,6 +31,14 @@ final class CommitRanking {
 
   List<EncodedBranch> getBranches() {
     return ranking;
+  }
+
+  List<Effect> getEffects(BranchId branchId) {
+    return ranking.stream()
+        .filter(branch -> branch.id.equals(branchId))
+        .findFirst()
+        .orElseThrow()
+        .getEffects();
   }
 
   List<Infeasibility> getFailures() {

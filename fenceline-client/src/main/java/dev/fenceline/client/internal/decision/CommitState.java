@@ -1,6 +1,11 @@
 package dev.fenceline.client.internal.decision;
 
+import dev.fenceline.client.Infeasibility;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.runtime.Scheduler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Queued         to Preparing       the window has opened
  *                to Redirected      the outcome probe has found an outcome
  * Attempting     to Released        the attempt can never commit
+ *                to ReadingConflicts  it has rejected the decision
  *                to Preparing       it has ended otherwise, and the call leaves that state at once
  * Released       to Preparing       the backoff and the read of leases have both ended
  *                to ReadingOutcome  the release is a refusal, and the date is implicit
@@ -45,6 +51,23 @@ sealed interface CommitState {
   /** Reads whether an earlier call has decided, since a refusal rules out further attempts. */
   enum ReadingOutcome implements CommitState {
     INSTANCE
+  }
+
+  /** Waits briefly for {@code reads}, which add a conflict to each failure of {@code rejected}. */
+  record ReadingConflicts(
+      Outcome.Rejected rejected, List<CompletableFuture<Infeasibility>> reads, long startNanos)
+      implements CommitState {
+    Outcome.Rejected createOutcome() {
+      return new Outcome.Rejected(
+          rejected.decision(),
+          IntStream.range(0, reads.size())
+              .mapToObj(index -> reads.get(index).getNow(rejected.failures().get(index)))
+              .toList(),
+          rejected.certificate(),
+          rejected.isReplay(),
+          rejected.retainedUntil(),
+          rejected.attemptCount());
+    }
   }
 
   /** Waits for the certificate of an existing outcome. */

@@ -6,6 +6,7 @@ import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
+import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
@@ -53,6 +54,7 @@ public final class Coordinator {
   private final Attempts attempts;
   private final Verdicts verdicts;
   private final ReleaseCheck releaseCheck;
+  private final ConflictReader conflictReader;
   private final Permits decisionPermits;
 
   public Coordinator(
@@ -66,6 +68,7 @@ public final class Coordinator {
       BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader,
       Function<DecisionId, CompletableFuture<OutcomeAnswer>> outcomeReader) {
     this.releaseCheck = new ReleaseCheck(resourceReader);
+    this.conflictReader = new ConflictReader(resourceReader);
     this.options = options;
     this.membership = environment.membership();
     this.dispatcher = dispatcher;
@@ -125,6 +128,18 @@ public final class Coordinator {
         CertificateFormat.VERDICT);
   }
 
+  /** Adds the conflict that a failure of {@code branch} in the decision {@code id} may lack. */
+  public CompletableFuture<Infeasibility> addConflict(
+      DecisionId id, Infeasibility failure, List<Effect> branch) {
+    return ConflictReader.isHidden(id, failure)
+        ? conflictReader.addConflict(failure, branch)
+        : CompletableFuture.completedFuture(failure);
+  }
+
+  public ShardMap getShardMap() {
+    return launchers.router.getShardMap();
+  }
+
   public int getHomeGroup(DecisionId id) {
     return encoder.routeRead(id.home());
   }
@@ -179,7 +194,9 @@ public final class Coordinator {
       Duration timeout,
       CertificateFormat format) {
     return dispatcher.startCall(
-        new CommitCall(attempts, verdicts, releaseCheck, decision, id, ranking, format), timeout);
+        new CommitCall(
+            attempts, verdicts, releaseCheck, conflictReader, decision, id, ranking, format),
+        timeout);
   }
 
   private static Progress describeProgress(LiveDecision decision) {

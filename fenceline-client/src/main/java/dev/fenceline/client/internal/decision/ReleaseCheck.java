@@ -42,15 +42,20 @@ final class ReleaseCheck {
     return check;
   }
 
+  /** Returns a window that overlaps only a lease which covers the start of {@code release}. */
+  static TimeWindow getStartWindow(Effect.ReleaseLease release) {
+    long start = Math.min(release.start(), Long.MAX_VALUE - 1);
+    return new TimeWindow(start, start + 1);
+  }
+
   /** The read of an ambiguous name fails unless its resource is stored. */
   private CompletableFuture<Void> checkStored(String resource) {
     return resourceReader.apply(resource, new TimeWindow(0, 1)).thenAccept(state -> {});
   }
 
   private CompletableFuture<Void> checkLease(Effect.ReleaseLease release, Infeasibility failure) {
-    long start = Math.min(release.start(), Long.MAX_VALUE - 1);
     return resourceReader
-        .apply(release.resource(), new TimeWindow(start, start + 1))
+        .apply(release.resource(), getStartWindow(release))
         .thenAccept(
             state -> {
               // A name with only a homoglyph is valid if it is stored. The read fails otherwise.

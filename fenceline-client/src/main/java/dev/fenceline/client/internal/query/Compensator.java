@@ -73,9 +73,11 @@ public final class Compensator {
 
   private CompletableFuture<Compensation> reverseBranch(DecisionId original, OutcomeAnswer answer) {
     DecisionId id = original.toCompensationId();
+    int shardMapVersion = coordinator.getShardMap().getVersion();
     return queries
         .readParts(original, answer.getOutcome())
         .thenCompose(parts -> collectReversals(original, parts))
+        .thenApply(reversals -> Reversal.shortenMemos(reversals, coordinator.getShardMap()))
         .thenCompose(
             reversals ->
                 readRecordedResult(id, reversals)
@@ -85,8 +87,19 @@ public final class Compensator {
                                 .map(CompletableFuture::completedFuture)
                                 .orElseGet(
                                     () ->
-                                        commitReversals(
-                                            id, reversals, answer.getRetentionDate()))));
+                                        commitReversals(id, reversals, answer.getRetentionDate()))))
+        .exceptionallyCompose(
+            failure ->
+                isInvalid(failure) && coordinator.getShardMap().getVersion() != shardMapVersion
+                    // The move may have merged parts whose memos were not shortened for that.
+                    ? reverseBranch(original, answer)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean isInvalid(Throwable failure) {
+    return failure.getCause() instanceof IllegalArgumentException
+        || (failure.getCause() instanceof FencelineException cause
+            && cause.getCode() == FencelineException.Code.INVALID_ARGUMENT);
   }
 
   /** Aborts the repair of each missing part first, so that none commits after the compensation. */
@@ -248,13 +261,7 @@ public final class Compensator {
       ReversalPlan plan,
       long retentionDate,
       @Nullable Infeasibility failure) {
-    Compensation infeasible =
-        createResult(
-            Compensation.Status.INFEASIBLE,
-            null,
-            reversals,
-            listEffects(plan.listParts()),
-            failure);
+    List<Effect> effects = listEffects(plan.listParts());
     return (allowsSkips && failure != null
             ? plan.skipFailedStep(failure)
             : CompletableFuture.completedFuture(false))
@@ -262,7 +269,23 @@ public final class Compensator {
             canRetry ->
                 canRetry
                     ? commitPlan(id, reversals, plan, retentionDate)
-                    : confirmUnrecorded(id, reversals, infeasible));
+                    : reportInfeasibility(id, reversals, effects, failure));
+  }
+
+  private CompletableFuture<Compensation> reportInfeasibility(
+      DecisionId id,
+      List<Reversal> reversals,
+      List<Effect> effects,
+      @Nullable Infeasibility failure) {
+    Function<@Nullable Infeasibility, CompletableFuture<Compensation>> report =
+        cause ->
+            confirmUnrecorded(
+                id,
+                reversals,
+                createResult(Compensation.Status.INFEASIBLE, null, reversals, effects, cause));
+    return failure == null
+        ? report.apply(null)
+        : coordinator.addConflict(id, failure, effects).thenCompose(report);
   }
 
   /** A participant also votes {@code INFEASIBLE} once a concurrent call has released the leases. */

@@ -1,5 +1,7 @@
 package dev.fenceline.client.internal.query;
 
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -9,7 +11,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The effects that undo a committed part, and its commands, which nothing undoes. */
@@ -26,6 +32,19 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
   public record Step(Effect effect, long version, long leaseOrigin, @Nullable Effect replacement) {
     Step(Effect effect, long version, long leaseOrigin) {
       this(effect, version, leaseOrigin, null);
+    }
+
+    /** Keeps up to {@code codePointCount} code points of a ledger line's memo. */
+    private Step withMemoPrefix(int codePointCount) {
+      if (!(effect instanceof Effect.PostLedgerLine line)) {
+        return this;
+      }
+      int[] prefix = line.memo().codePoints().limit(codePointCount).toArray();
+      String memo = new String(prefix, 0, prefix.length);
+      return new Step(
+          new Effect.PostLedgerLine(line.resource(), line.amount(), line.minBalance(), memo),
+          version,
+          leaseOrigin);
     }
 
     boolean isSkippable() {
@@ -110,7 +129,47 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
     return new Reversal(group, steps, commands);
   }
 
-  /** Puts the replacements last, where the other steps have removed what they still could. */
+  /**
+   * Halves the longest memos in each group whose reversing effects exceed one part. That happens
+   * only once a zone move has merged parts of the original.
+   */
+  static List<Reversal> shortenMemos(List<Reversal> reversals, ShardMap shardMap) {
+    List<Reversal> shortened = reversals;
+    for (int maxLength = Limits.MAX_TEXT_BYTES; maxLength > 0; ) {
+      Map<Integer, List<Effect>> oversizedParts =
+          shortened.stream()
+              .flatMap(reversal -> reversal.listEffects().stream())
+              .collect(
+                  Collectors.groupingBy(
+                      effect -> shardMap.getGroup(effect.resource()),
+                      TreeMap::new,
+                      Collectors.toList()));
+      oversizedParts.values().removeIf(PartCodec::fitsInPart);
+      if (oversizedParts.isEmpty()) {
+        break;
+      }
+      maxLength /= 2;
+      int length = maxLength;
+      UnaryOperator<Step> shortener =
+          step ->
+              oversizedParts.containsKey(shardMap.getGroup(step.effect().resource()))
+                  ? step.withMemoPrefix(length)
+                  : step;
+      shortened =
+          shortened.stream()
+              .map(
+                  each ->
+                      new Reversal(
+                          each.group, each.steps.stream().map(shortener).toList(), each.commands))
+              .toList();
+    }
+    return shortened;
+  }
+
+  /**
+   * Puts the replacements after the steps that remove a lease or a window, but before those that
+   * block one again. A group would take a restored window for the voided one with its bounds.
+   */
   Reversal withoutSteps(Set<Step> skippedSteps) {
     List<Step> remaining = new ArrayList<>(steps);
     remaining.removeIf(skippedSteps::contains);
@@ -119,6 +178,7 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
         remaining.add(new Step(step.replacement(), step.version(), step.leaseOrigin()));
       }
     }
+    remaining.sort(Comparator.comparingInt(step -> getPhase(step.effect())));
     return new Reversal(group, remaining, commands);
   }
 

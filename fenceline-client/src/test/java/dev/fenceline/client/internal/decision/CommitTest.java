@@ -12,6 +12,7 @@ import static dev.fenceline.protocol.wire.Request.KindCase.RESERVE;
 import static dev.fenceline.protocol.wire.Request.KindCase.RESOLVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.client.Branch;
 import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
@@ -20,6 +21,7 @@ import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.Certificate;
@@ -30,6 +32,7 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.PartHint;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CommitTest extends ScriptedTestBase {
   @Test
@@ -74,6 +78,27 @@ final class CommitTest extends ScriptedTestBase {
     answerLaunches.run();
     assertThat(remote.takeBatches(0)).hasSize(1);
     assertThat(outcome).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 10_000})
+  void returnsARejectionWhoseConflictInAnotherTerminalIsUnreadable(int timeoutMs) {
+    startCluster(FORMAT_1_OPTIONS.withTimeout(Duration.ofMillis(timeoutMs)));
+    var outcome = startCommit(Branch.of(new Effect.AcquireLease("T03/g0/a", 0, 10, "holder")));
+    home.answerBatch(
+        attempt -> {
+          Verdict.Builder verdict = ScriptedCluster.startVerdict(attempt);
+          verdict
+              .getOutcomeBuilder()
+              .setKind(OutcomeKind.REJECTED)
+              .setAttemptId(attempt.id())
+              .addFailures(createFailure(0, 0));
+          return Result.newBuilder().setVerdict(verdict).build();
+        });
+    assertThat(outcome).isNotDone();
+
+    cluster.scheduler.advance(1_100);
+    assertThat(((Outcome.Rejected) getResult(outcome)).failures()).hasSize(1);
   }
 
   @Test
