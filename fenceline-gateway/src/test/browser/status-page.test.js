@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -9,6 +9,7 @@ import { chromium } from "playwright-core";
 
 const LAUNCHER = fileURLToPath(new URL("../../../../bin/fenceline", import.meta.url));
 const HOSTILE_NAME = "<img src=x onerror=alert(1)>";
+const METRICS_TOKEN = "metrics-0123456789abcdef";
 const directory = mkdtempSync(join(tmpdir(), "fenceline-status-"));
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
@@ -23,6 +24,10 @@ let token = "";
 
 before(() => {
   runCommand(..."cluster init --groups 2 --terminals 1 --coordinators 1 --base-port 0".split(" "));
+  writeFileSync(
+    join(directory, "keys", "coordinator-0.tokens.json"),
+    JSON.stringify({ scraper: { access: "metrics", token: METRICS_TOKEN } }),
+  );
   runCommand("cluster", "start");
   const status = JSON.parse(runCommand("cluster", "status", "--json"));
   gatewayUrl = status.gateway_url;
@@ -103,14 +108,54 @@ test("shows nothing without the right token", async (context) => {
   assert.equal(await page.getByLabel("Gateway token").isVisible(), true);
 });
 
+test("asks for another token after one without read access", async (context) => {
+  const page = await openPage(context, METRICS_TOKEN);
+  await page.getByText("needs access=read").waitFor();
+  await submitToken(page, token);
+  await page.getByText(/^Updated /).waitFor();
+  await page.goto(`${gatewayUrl}/status/`);
+  await page.getByText(/^Updated /).waitFor();
+});
+
+test("shows that a direct commit was compensated", async (context) => {
+  const decision = createDecision("refunded");
+  const effects = [{ op: "post_ledger_line", resource: "T01/quay-1/refunds", amount: 1 }];
+  await postJson("/v1/decisions/commit", { ...decision, branches: [{ effects }] });
+  const page = await openPage(context, token);
+  await lookUpDecision(page, decision);
+  await page.getByText("not those of a direct commit").waitFor();
+  assert.deepEqual(await page.locator("#decision b").allTextContents(), ["COMMITTED"]);
+
+  await postJson("/v1/decisions/compensate", decision);
+  await lookUpDecision(page, decision);
+  await page.getByText("It has since been compensated.").waitFor();
+});
+
+test("names the group that recorded the outcome of a moved zone", async (context) => {
+  const decision = { ...createDecision("moved"), home: "T01/moved" };
+  const { certificate } = await postJson("/v1/decisions/abort", decision);
+  const target = 1 - certificate.group;
+  runCommand("zone", "move", decision.home, `--to=${target}`);
+  const page = await openPage(context, token);
+  await lookUpDecision(page, decision);
+  await page.locator("#decision").getByText("ABORTED", { exact: true }).waitFor();
+  assert.match(
+    await page.locator("#decision p").first().innerText(),
+    new RegExp(`epoch ${certificate.epoch} of group ${certificate.group}, .* of group ${target}`),
+  );
+});
+
 test("says that nothing is recorded for a new name, and why a lookup is refused", async (context) => {
   const page = await openPage(context, token);
   await lookUpDecision(page, createDecision("never-submitted"));
   await page
     .getByText(/Nothing is recorded for home "T01\/quay-1", date .* "never-submitted"/)
     .waitFor();
+  await lookUpDecision(page, { ...createDecision("never-submitted"), date: "today" });
+  await page.getByText("or one of an earlier date that is past retention").waitFor();
+  assert.equal(await page.locator("#decision b").textContent(), "NO RECORD");
   await lookUpDecision(page, createDecision("call-1 "));
-  await page.getByText(/The outcome is unknown: .*U\+0020 at index 6/).waitFor();
+  await page.getByText(/The lookup was refused: .*U\+0020 at index 6/).waitFor();
   assert.equal(await page.getByText("UNDECIDED").count(), 0);
 });
 

@@ -76,6 +76,8 @@ public final class ResultJson {
               startOutcome(decision, "UNKNOWN").put("reason", unknown.reason());
         };
     if (outcome instanceof Outcome.Certified certified) {
+      CertificateJson.findRecordingGroup(certified.certificate())
+          .ifPresent(group -> json.put("recording_group", group));
       json.put("is_replay", certified.isReplay())
           .put("retained_until", certified.retainedUntil().getEpochSecond())
           .set("certificate", CertificateJson.formatCertificate(certified.certificate()));

@@ -3,7 +3,9 @@ package dev.fenceline.gateway.status;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.Outcome;
 import dev.fenceline.client.internal.query.Explainer;
 import dev.fenceline.gateway.api.RequestJson;
 import dev.fenceline.gateway.api.ResultJson;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -45,6 +48,12 @@ public final class StatusRoutes implements AutoCloseable {
   public void addRoutes(Router router) throws IOException {
     addFile(router, "/", "index.html", "text/html");
     addFile(router, "/status", "index.html", "text/html");
+    router.addPublicRoute(
+        "/status/",
+        _ ->
+            CompletableFuture.completedFuture(
+                Response.ofBytes(308, "text/plain", new byte[0])
+                    .withHeader("Location", "../status")));
     addFile(router, "/status/style.css", "style.css", "text/css");
     for (String script : List.of("main.js", "elements.js", "cluster.js", "decision.js")) {
       addFile(router, "/status/" + script, script, "text/javascript");
@@ -73,13 +82,33 @@ public final class StatusRoutes implements AutoCloseable {
     DecisionId id = RequestJson.parseDecisionId(client, request.parseQuery());
     return client
         .explainDecision(id)
-        .thenApply(
+        .thenCompose(
             explanation ->
-                Response.ofJson(
-                    explanation.isUnknown() ? 504 : 200,
-                    ResultJson.formatExplanation(explanation)
-                        .put("is_final", Explainer.isFinal(explanation))
-                        .set("runs", branchLog.formatRuns(id, liveBranchLister.apply(id)))));
+                readIsCompensated(explanation)
+                    .thenApply(isCompensated -> formatDecision(id, explanation, isCompensated)));
+  }
+
+  /** The result is empty if the home group does not answer. */
+  private CompletableFuture<Optional<Boolean>> readIsCompensated(Explanation explanation) {
+    if (!(explanation.outcome().orElse(null) instanceof Outcome.Committed committed)) {
+      return CompletableFuture.completedFuture(Optional.of(false));
+    }
+    DecisionId original = committed.decision();
+    return CompletableFuture.completedFuture(original.withDate(original.date()).toCompensationId())
+        .thenCompose(client::readOutcome)
+        .thenApply(outcome -> Optional.of(outcome.orElse(null) instanceof Outcome.Committed))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private Response formatDecision(
+      DecisionId id, Explanation explanation, Optional<Boolean> isCompensated) {
+    return Response.ofJson(
+        explanation.isUnknown() ? 504 : 200,
+        ResultJson.formatExplanation(explanation)
+            .put("is_final", Explainer.isFinal(explanation) && isCompensated.isPresent())
+            .put("is_absent", Explainer.isAbsent(explanation))
+            .put("is_compensated", isCompensated.orElse(null))
+            .set("runs", branchLog.formatRuns(id, liveBranchLister.apply(id))));
   }
 
   private static void addFile(Router router, String path, String name, String mediaType)

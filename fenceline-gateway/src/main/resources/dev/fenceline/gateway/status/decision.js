@@ -5,7 +5,7 @@ import { createElement, createTable, getElement, setContent } from "./elements.j
  * @typedef {{branch_id: string, state: string, feasibility: string, failure: string | null, epochs: Record<string, number>}} BranchRun
  * @typedef {{time_ms: number, cause: string, branches: BranchRun[]}} Run
  * @typedef {{outcome: string, branch_id?: string, group: number, epoch: number, signers: number[]}} Certificate
- * @typedef {{outcome: string, reasons: string[], runs: Run[], certificate: Certificate | null}} DecisionStatus
+ * @typedef {{outcome: string, reasons: string[], runs: Run[], certificate: Certificate | null, recording_group?: number, is_absent: boolean, is_compensated: boolean | null}} DecisionStatus
  */
 
 /** @type {Record<string, string>} */
@@ -37,10 +37,27 @@ export function createDecisionLink(key) {
 }
 
 /** @param {DecisionStatus} decision */
-export function renderDecision({ outcome, reasons, runs, certificate }) {
+function describeOutcome({ outcome, certificate, recording_group, is_absent, is_compensated }) {
   const summary = certificate
-    ? ` in epoch ${certificate.epoch} of group ${certificate.group}, signed by replicas ${certificate.signers.join(", ")}.`
+    ? ` in epoch ${certificate.epoch} of group ${recording_group ?? certificate.group}, signed by replicas ${certificate.signers.join(", ")} of group ${certificate.group}.`
     : ".";
+  const headline = createElement(
+    "p",
+    "",
+    createElement("b", "", is_absent ? "NO RECORD" : outcome),
+  );
+  headline.append(summary);
+  if (is_compensated) {
+    headline.append(" ", createElement("b", "warning", "It has since been compensated."));
+  } else if (is_compensated === null) {
+    headline.append(" ", createElement("b", "warning", "Whether it was compensated is unknown."));
+  }
+  return headline;
+}
+
+/** @param {DecisionStatus} decision */
+export function renderDecision(decision) {
+  const { outcome, reasons, runs, certificate } = decision;
   const statesByBranchId = new Map(
     runs.flatMap((run) => run.branches).map((branch) => [branch.branch_id, branch.state]),
   );
@@ -49,7 +66,9 @@ export function renderDecision({ outcome, reasons, runs, certificate }) {
   /** @type {(branchId: string) => HTMLElement} */
   const describeResult = (branchId) => {
     if (certificate?.branch_id === branchId) {
-      return createElement("b", "good", "committed");
+      return decision.is_compensated
+        ? createElement("b", "warning", "committed, then compensated")
+        : createElement("b", "good", "committed");
     }
     if (isWinnerUnlisted) {
       return createElement("span", "muted", "unknown: the winner may have equal effects");
@@ -72,12 +91,12 @@ export function renderDecision({ outcome, reasons, runs, certificate }) {
   ];
   setContent(
     "decision",
-    createElement("p", "", createElement("b", "", outcome), summary),
+    describeOutcome(decision),
     ...reasons.map((reason) => createElement("p", "muted", reason)),
     createTable(
       [...statesByBranchId.keys()],
       columns,
-      "Branches are listed for recent launches on this gateway, and this is not one.",
+      "This gateway lists the branches of its recent launch requests, but not those of a direct commit or of another gateway.",
     ),
   );
 }

@@ -5,6 +5,7 @@ import { createElement, getElement, setContent } from "./elements.js";
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 30_000;
 const STALE_AGE_MS = 6000;
+const STATUS_PATH = "v1/status";
 const TOKEN_KEY = "fenceline-token";
 
 let isRefreshing = false;
@@ -35,9 +36,12 @@ async function fetchJson(path) {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   const body = await response.json();
-  if (response.status === 401) {
+  // A lookup also gets 403 for a terminal without a grant, which another token would not change.
+  if (response.status === 401 || (response.status === 403 && path === STATUS_PATH)) {
     sessionStorage.removeItem(TOKEN_KEY);
-    throw new Error("the gateway does not accept this token");
+    throw new Error(
+      response.status === 401 ? "the gateway does not accept this token" : body.detail,
+    );
   }
   if (!response.ok && body.outcome !== "UNKNOWN") {
     throw body.retryable ? new Error(body.detail) : new RefusalError(body.detail);
@@ -52,7 +56,7 @@ async function refreshStatus() {
   }
   isRefreshing = true;
   try {
-    const status = await fetchJson("v1/status");
+    const status = await fetchJson(STATUS_PATH);
     renderCluster(status);
     updateTimeMs = Date.now();
     refreshError = "";
@@ -96,7 +100,8 @@ async function refreshDecision() {
   };
   const staleTimer = setTimeout(() => {
     // An earlier UNDECIDED may no longer be true.
-    if (getElement("decision").querySelector("b")?.textContent === "UNDECIDED") {
+    const headline = getElement("decision").querySelector("b")?.textContent;
+    if (headline === "UNDECIDED" || headline === "NO RECORD") {
       showMessage("warning", "The outcome is unknown: the latest lookup has no answer yet.");
     }
   }, STALE_AGE_MS);
@@ -110,7 +115,9 @@ async function refreshDecision() {
     isFinal = error instanceof RefusalError;
     showMessage(
       "bad",
-      `The outcome is unknown: ${describeError(error)}.${isFinal ? "" : " Retrying…"}`,
+      isFinal
+        ? `The lookup was refused: ${describeError(error)}.`
+        : `The outcome is unknown: ${describeError(error)}. Retrying…`,
     );
   }
   clearTimeout(staleTimer);

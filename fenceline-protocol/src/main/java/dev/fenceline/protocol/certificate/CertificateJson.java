@@ -16,6 +16,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.Base64;
+import java.util.OptionalInt;
 
 /** The JSON form of a certificate: readable fields, and the exact bytes that they derive from. */
 public final class CertificateJson {
@@ -56,6 +57,20 @@ public final class CertificateJson {
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
       throw new InvalidCertificateException("malformed certificate: " + exception.getMessage());
     }
+  }
+
+  /**
+   * Returns the group whose block the outcome's epoch and sequence name, if a zone move has copied
+   * the outcome. It is no field of the JSON form, which earlier releases compare in full.
+   */
+  public static OptionalInt findRecordingGroup(Certificate certificate) {
+    Verdict verdict =
+        certificate.getFormatVersion() == 1
+            ? VoteCertificates.parseAnyFormat(certificate).result().getVerdict()
+            : Verdict.getDefaultInstance();
+    return verdict.hasRecordingGroup()
+        ? OptionalInt.of(verdict.getRecordingGroup())
+        : OptionalInt.empty();
   }
 
   private static void putOutcome(ObjectNode json, Verdict verdict) {

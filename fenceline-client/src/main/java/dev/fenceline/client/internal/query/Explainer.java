@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 /** Explains a decision from its outcome, this client's state and the replicas' status reports. */
 public final class Explainer {
   private static final String UNKNOWN_PART_PREFIX = "Whether group ";
+  private static final String ABSENCE_PREFIX = "Nothing is recorded for ";
 
   private final Dispatcher dispatcher;
   private final ClusterConfig config;
@@ -70,6 +71,11 @@ public final class Explainer {
   public static boolean isFinal(Explanation explanation) {
     return explanation.outcome().isPresent()
         && explanation.reasons().stream().noneMatch(text -> text.startsWith(UNKNOWN_PART_PREFIX));
+  }
+
+  /** Returns whether neither an outcome nor any sign of progress was found. */
+  public static boolean isAbsent(Explanation explanation) {
+    return explanation.reasons().stream().anyMatch(text -> text.startsWith(ABSENCE_PREFIX));
   }
 
   /** Call it once. */
@@ -124,13 +130,17 @@ public final class Explainer {
   }
 
   private static String describeAbsence(DecisionId id, DateRange coveredDates) {
-    return "Nothing is recorded for home %s, %s and name %s, so it has no outcome yet. A launch through another client is not visible here."
+    return "%shome %s, %s and name %s. %s A launch through another client is not visible here."
         .formatted(
+            ABSENCE_PREFIX,
             Names.quote(id.home()),
             id.isDateImplicit()
                 ? "any retained date from " + Instant.ofEpochSecond(coveredDates.first())
                 : "date " + Instant.ofEpochSecond(id.date()),
-            Names.quote(id.name()));
+            Names.quote(id.name()),
+            id.isDateImplicit()
+                ? "It has no outcome, or one of an earlier date that is past retention."
+                : "It has no outcome.");
   }
 
   private static void describeOutcome(Outcome.Certified certified, List<String> reasons) {
