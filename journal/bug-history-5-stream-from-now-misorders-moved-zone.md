@@ -8,6 +8,6 @@
 
 The first plan was to compare the heads with the seal, and read again if they lie on both sides. The membership log gets the seal only after the activation, and never if the operator's command dies, so that check could miss the case.
 
-Both readers had a second hole in the same rule, found by reading. After two moves that a reader's membership log lacked, it had no position for the second one's source, and so did not wait. An activation now also waits until the reader knows its move.
+Both readers had a second hole in the same rule, found by reading, and shown by another model-run tester with a paused gateway. After two moves that a reader's membership log lacked, it had no position for the second one's source, and so did not wait. An activation now also waits until the reader knows its move.
 
 **Tests.** `WatchedGroupsTest`: `readsTheHeadOfAnOpenMovesSourceAfterThatOfItsTarget`, `readsTheHeadsAgainIfAMoveHasStartedMeanwhile` and `holdsAnActivationUntilItFollowsTheSourceOfThatMove`.

@@ -98,9 +98,14 @@ def complete_booking(client: Client, booking: DecisionEffects, holder: str) -> b
 def plan_call(
     client: Client, decision: DecisionId, terminal: str, holder: str, arrival: datetime
 ) -> bool:
+    # The leases come first, so that the lookup finds any retained decision that has made them.
+    held_leases = client.list_leases("", holder).items
     booking = client.look_up_effects(decision)
     if booking.outcome != "UNDECIDED":
         print("Taking over the decision of an earlier run.")
+    elif held_leases:
+        print(f"{holder} has {held_leases[0].resource}; its first decision is past retention.")
+        return True
     elif leases := find_leases(client, terminal, holder, arrival):
         commit_best_lease(client, decision, terminal, leases)
         booking = client.look_up_effects(decision)
@@ -131,7 +136,12 @@ def cancel_call(client: Client, decision: DecisionId, holder: str) -> bool:
     outcome = client.abort(decision)
     if not outcome.is_committed:
         print(outcome.outcome)
-        return True
+        # A postponed booking can outlast the retention of its first decision.
+        if not client.list_leases("", holder).items:
+            return True
+        print("No retained decision has booked this call, so its fee cannot be refunded.")
+        release_leases(client, decision.home, holder)
+        return False
     compensation = client.compensate(decision, remainder=True)
     print(f"Compensation: {compensation.status}")
     for effect in compensation.skipped_effects:

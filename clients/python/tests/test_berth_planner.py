@@ -58,6 +58,15 @@ class BerthPlannerTest(unittest.TestCase):
         self.assertEqual(self.client.read_resource(account).balance, 0)
         self.assertEqual(self.client.list_leases("T02/", "aurora@T02").items, [])
 
+    def test_finds_and_releases_a_lease_whose_first_decision_is_not_retained(self) -> None:
+        lease = AcquireLease("T01/quay-9/berth-8", 1_896_076_800, 1_896_080_400, "postponed@T02")
+        self.client.commit(create_decision("T02/quay-1"), [[lease]])
+
+        self.run_planner("--terminal T02 postponed", 0, "past retention")
+        self.assertEqual(len(self.client.list_leases("", lease.holder).items), 1)
+        self.run_planner("--terminal T02 --cancel postponed", 1, "cannot be refunded")
+        self.assertEqual(self.client.list_leases("", lease.holder).items, [])
+
     def test_releases_the_current_lease_of_a_booking_moved_to_another_terminal(self) -> None:
         self.run_planner("--terminal T02 moved", 0, "COMMITTED")
         (lease,) = self.client.list_leases("", "moved@T02").items

@@ -62,9 +62,14 @@ public final class BerthPlanner {
   }
 
   private static boolean planCall(FencelineClient client, DecisionId id) {
+    // The leases come first, so that the lookup finds any retained decision that has made them.
+    boolean hasLeases = !listReleases(client, formatHolder(id)).isEmpty();
     DecisionEffects booking = client.lookUpEffects(id).join();
     if (booking.lookup().outcome().isPresent()) {
       System.out.println("Taking over the decision of an earlier run.");
+    } else if (hasLeases) {
+      System.out.println(id.name() + " has a berth; its first decision is past retention.");
+      return true;
     } else if (bookBerth(client, id)) {
       booking = client.lookUpEffects(id).join();
     } else {
@@ -161,8 +166,14 @@ public final class BerthPlanner {
       return false;
     }
     if (!(outcome instanceof Outcome.Committed)) {
-      System.out.println("Nothing was booked, and nothing will be.");
-      return true;
+      // A postponed booking can outlast the retention of its first decision.
+      if (listReleases(client, formatHolder(id)).isEmpty()) {
+        System.out.println("Nothing is booked, and nothing will be.");
+        return true;
+      }
+      System.out.println("No retained decision has booked this call, so its fee stays.");
+      releaseLeases(client, formatHolder(id));
+      return false;
     }
     Compensation compensation = client.compensateRemainder(id).join();
     System.out.println(compensation.status());
@@ -177,8 +188,8 @@ public final class BerthPlanner {
         && releaseLeases(client, formatHolder(id));
   }
 
-  /** Releases the current leases of {@code call}, and returns whether that has committed. */
-  private static boolean releaseLeases(FencelineClient client, String call) {
+  /** Returns a release for each lease of {@code call}, in any terminal. */
+  private static List<Effect> listReleases(FencelineClient client, String call) {
     ReadSnapshot snapshot = client.openReadSnapshot(ResourceSelection.ofPrefix("")).join();
     List<Effect> releases = new ArrayList<>();
     for (PageRequest request = PageRequest.FIRST; request != null; ) {
@@ -189,6 +200,12 @@ public final class BerthPlanner {
       }
       request = page.nextPageToken().map(request::withToken).orElse(null);
     }
+    return releases;
+  }
+
+  /** Releases the current leases of {@code call}, and returns whether that has committed. */
+  private static boolean releaseLeases(FencelineClient client, String call) {
+    List<Effect> releases = listReleases(client, call);
     if (releases.isEmpty()) {
       return true;
     }

@@ -18,7 +18,9 @@ import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.EffectConsumer;
+import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.delivery.Watch;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateJson;
@@ -290,18 +292,28 @@ class ZoneMoveIT {
         .containsExactly("3", "4", "5", "6");
   }
 
+  /** The consumer already reads the move's target, and the second watch also the source. */
   private void checkWatch(SnapshotCursor cursor) {
-    List<Long> versions = new CopyOnWriteArrayList<>();
+    List<List<Long>> versionLists =
+        List.of(new CopyOnWriteArrayList<>(), new CopyOnWriteArrayList<>());
+    List<Watch> watches = new ArrayList<>();
     try (EffectConsumer consumer = EffectConsumer.open(root, Principal.ofCoordinator(2))) {
-      consumer.watchEffects(
-          cursor,
-          ACCOUNT,
-          (branches, _) ->
-              branches.forEach(
-                  branch -> branch.effects().forEach(effect -> versions.add(effect.version()))));
-      await().atMost(Duration.ofSeconds(30)).until(() -> versions.size() >= 4);
+      consumer.subscribe(Position.createStart(1), _ -> {});
+      for (List<Long> versions : versionLists) {
+        watches.add(
+            consumer.watchEffects(
+                cursor,
+                ACCOUNT,
+                (branches, _) ->
+                    branches.forEach(
+                        branch ->
+                            branch.effects().forEach(effect -> versions.add(effect.version())))));
+        await().atMost(Duration.ofSeconds(30)).until(() -> versions.size() >= 4);
+      }
     }
-    assertThat(versions).containsExactly(3L, 4L, 5L, 6L);
+    assertThat(versionLists).containsOnly(List.of(3L, 4L, 5L, 6L));
+    watches.forEach(
+        watch -> assertThat(watch.getTermination()).succeedsWithin(Duration.ofSeconds(30)));
   }
 
   private void checkHistory() {

@@ -61,10 +61,11 @@ public interface EffectConsumer extends AutoCloseable {
 
   /**
    * Delivers each effect that the cursor's groups commit after its snapshot, once, also outside the
-   * snapshot's selection. It takes the subscription of each of those groups.
+   * snapshot's selection. It takes the subscription of each of those groups, and of each group to
+   * which their zones move. For a group that has one already, it opens further connections.
    *
    * @throws IllegalArgumentException if a group is not in the cluster file
-   * @throws IllegalStateException if a group has a subscription, or the consumer is closed
+   * @throws IllegalStateException if the consumer is closed
    */
   default Watch watchEffects(SnapshotCursor cursor, Watch.Handler handler) {
     return watchEffects(cursor, "", handler);

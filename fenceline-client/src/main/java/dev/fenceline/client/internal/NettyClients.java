@@ -128,6 +128,15 @@ public final class NettyClients {
               onFork.andThen(fork -> saveFork(node, evidenceDirectory, fork)),
               closeThreads,
               UNPROVEN_BYTE_COUNT);
+      consumer.setAuxiliaryOpener(
+          () ->
+              CompletableFuture.supplyAsync(
+                  () ->
+                      openConcurrentConsumer(
+                          directory.withConfig(node.getEnvironment().config()),
+                          principal,
+                          onFork,
+                          selectExecutor.apply(handlerExecutor))));
       awaitStreams.set(consumer::awaitStreamClosure);
       node.setFailureHandler(consumer::failSubscriptions);
       node.addRetirementHandler(consumer::onKeyRetired);

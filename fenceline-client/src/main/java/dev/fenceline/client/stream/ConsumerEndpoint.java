@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.FailoverResult;
 import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.Frame;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,8 @@ public final class ConsumerEndpoint implements EffectConsumer {
 
   // Guarded by this.
   private final Map<Integer, GroupSubscription> subscriptions = new TreeMap<>();
+  private final Set<Watch> watches = new LinkedHashSet<>();
+  private @Nullable Supplier<CompletableFuture<EffectConsumer>> auxiliaryOpener;
   private boolean isClosed;
   private @Nullable RuntimeException retirement;
 
@@ -84,6 +88,25 @@ public final class ConsumerEndpoint implements EffectConsumer {
   /** Returns the receiver of this consumer's network events and of saved evidence. */
   public StreamConsumer getStreams() {
     return streams;
+  }
+
+  /**
+   * A replica serves one stream on each connection. With {@code opener}, a watch reads a group that
+   * already has a subscription through a further consumer.
+   */
+  public synchronized void setAuxiliaryOpener(Supplier<CompletableFuture<EffectConsumer>> opener) {
+    auxiliaryOpener = opener;
+  }
+
+  /** Returns null if this consumer can subscribe to {@code group} itself, or has no opener. */
+  synchronized @Nullable CompletableFuture<EffectConsumer> openAuxiliaryIfBusy(int group) {
+    return auxiliaryOpener == null || isClosed || findSubscription(group) == null
+        ? null
+        : auxiliaryOpener.get();
+  }
+
+  private synchronized void removeWatch(Watch watch) {
+    watches.remove(watch);
   }
 
   Environment getEnvironment() {
@@ -192,10 +215,13 @@ public final class ConsumerEndpoint implements EffectConsumer {
   @Override
   public synchronized Watch watchEffects(
       SnapshotCursor cursor, String prefix, Watch.Handler handler) {
-    cursor.positions().forEach(position -> checkSubscribable(position.getGroup()));
+    IntConsumer checkGroup = auxiliaryOpener == null ? this::checkSubscribable : this::checkUsable;
+    cursor.positions().forEach(position -> checkGroup.accept(position.getGroup()));
     var watch =
         new SnapshotWatch(
             this, environment, cursor, new ResourceSelection.Prefix(prefix).prefix(), handler);
+    watches.add(watch);
+    var unused = watch.getTermination().whenComplete((none, cause) -> removeWatch(watch));
     watch.start();
     return watch;
   }
@@ -248,9 +274,12 @@ public final class ConsumerEndpoint implements EffectConsumer {
 
   @Override
   public void close() {
+    List<Watch> runningWatches;
     synchronized (this) {
       isClosed = true;
+      runningWatches = List.copyOf(watches);
     }
+    runningWatches.forEach(Watch::cancel);
     listSubscriptions().forEach(GroupSubscription::cancel);
     environment
         .scheduler()

@@ -62,12 +62,28 @@ public final class MovedZoneStreams {
       ClusterConfig config, SnapshotCursor cursor, String prefix) {
     Map<Integer, Position> positions = new TreeMap<>();
     cursor.positions().forEach(position -> positions.put(position.getGroup(), position));
-    for (ZoneMove move : listMoves(config.getShardMap(), prefix)) {
-      if (mayFollowSnapshot(config, move, cursor) && positions.containsKey(move.source())) {
+    List<ZoneMove> moves = listMoves(config.getShardMap(), prefix);
+    for (ZoneMove move : moves) {
+      Position source = positions.get(move.source());
+      if (source != null
+          && mayFollowSnapshot(config, move, cursor)
+          && !hasJoinedAfterSeal(config, moves, move, source)) {
         positions.putIfAbsent(move.target(), getTargetStart(config, move));
       }
     }
     return new SnapshotCursor(cursor.timestamp(), List.copyOf(positions.values()));
+  }
+
+  /**
+   * Returns whether only a later move can have made the reader follow the source of {@code move}. A
+   * reader that follows it earlier adds the target before it passes the freeze.
+   */
+  private static boolean hasJoinedAfterSeal(
+      ClusterConfig config, List<ZoneMove> moves, ZoneMove move, Position source) {
+    ZoneSeal seal = config.log().findZoneSeal(move.id());
+    return seal != null
+        && !new Position(move.source(), seal.getSequence(), seal.getEpoch(), "").isAfter(source)
+        && moves.stream().anyMatch(each -> each.id() > move.id() && each.target() == move.source());
   }
 
   /**
@@ -128,15 +144,15 @@ public final class MovedZoneStreams {
   /**
    * Returns whether a block with {@code events} must wait, because it activates a zone whose
    * earlier versions the reader has yet to take from the source. {@code positions} follow the moves
-   * up to the membership {@code generation}, so they may lack the source of a later one.
+   * up to the membership {@code generation}, so any step of a later move waits too.
    */
   public static boolean isBeforeSeal(
       List<ZoneMoveEvent> events, List<Position> positions, int generation) {
     for (ZoneMoveEvent event : events) {
       Position seal = event.seal().orElse(null);
-      if (seal != null
-          && (event.moveId() > generation
-              || positions.stream()
+      if (event.moveId() > generation
+          || (seal != null
+              && positions.stream()
                   .anyMatch(each -> each.getGroup() == seal.getGroup() && seal.isAfter(each)))) {
         return true;
       }

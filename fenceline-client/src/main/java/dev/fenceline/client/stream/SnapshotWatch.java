@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotWatch implements Watch {
   private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(10);
 
-  private final EffectConsumer consumer;
+  private final ConsumerEndpoint consumer;
   private final Environment environment;
   private final String prefix;
   private final Handler handler;
@@ -44,6 +44,10 @@ final class SnapshotWatch implements Watch {
   // Guarded by this.
   private final Map<Integer, Subscription> subscriptions = new TreeMap<>();
   private final Map<Integer, List<ZoneMoveEvent>> pausingEvents = new HashMap<>();
+
+  /** By group, the consumers for those of which {@link #consumer} serves another reader. */
+  private final Map<Integer, CompletableFuture<EffectConsumer>> auxiliaries = new TreeMap<>();
+
   private SnapshotCursor cursor;
   private boolean isCancelled;
 
@@ -51,7 +55,7 @@ final class SnapshotWatch implements Watch {
   private int generation;
 
   SnapshotWatch(
-      EffectConsumer consumer,
+      ConsumerEndpoint consumer,
       Environment environment,
       SnapshotCursor cursor,
       String prefix,
@@ -69,7 +73,10 @@ final class SnapshotWatch implements Watch {
     environment.membership().addListener(listener);
     var unused =
         termination.whenComplete(
-            (none, failure) -> environment.membership().removeListener(listener));
+            (none, failure) -> {
+              environment.membership().removeListener(listener);
+              closeAuxiliaries();
+            });
     followMoves();
   }
 
@@ -142,14 +149,17 @@ final class SnapshotWatch implements Watch {
                 && !subscriptions.containsKey(group)
                 && !MovedZoneStreams.isBeforeSeal(
                     pausingEvents.getOrDefault(group, List.of()), cursor.positions(), generation)) {
-              pausingEvents.remove(group);
-              added.put(group, consumer.subscribe(position, this::deliverEffects));
-              subscriptions.putAll(added);
+              EffectConsumer reader = selectConsumer(group);
+              if (reader != null) {
+                pausingEvents.remove(group);
+                added.put(group, reader.subscribe(position, this::deliverEffects));
+                subscriptions.putAll(added);
+              }
             }
           }
         }
       }
-    } catch (IllegalArgumentException | IllegalStateException exception) {
+    } catch (IllegalArgumentException | IllegalStateException | CompletionException exception) {
       firstFailure.compareAndSet(null, exception);
       cancel();
     }
@@ -160,6 +170,28 @@ final class SnapshotWatch implements Watch {
                   .getTermination()
                   .whenComplete((none, failure) -> onTermination(group, failure));
         });
+  }
+
+  /** Returns null while the consumer for {@code group} is opening. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private synchronized @Nullable EffectConsumer selectConsumer(int group) {
+    CompletableFuture<EffectConsumer> auxiliary = auxiliaries.get(group);
+    if (auxiliary == null) {
+      auxiliary = consumer.openAuxiliaryIfBusy(group);
+      if (auxiliary == null) {
+        return consumer;
+      }
+      auxiliaries.put(group, auxiliary);
+      auxiliary.whenCompleteAsync(
+          (opened, failure) -> subscribeToGroups(), environment.scheduler()::execute);
+    }
+    return auxiliary.getNow(null);
+  }
+
+  /** Closing blocks until the consumer's thread has ended. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private synchronized void closeAuxiliaries() {
+    auxiliaries.values().forEach(auxiliary -> auxiliary.thenAcceptAsync(EffectConsumer::close));
   }
 
   private void deliverEffects(Delivery delivery) throws Exception {

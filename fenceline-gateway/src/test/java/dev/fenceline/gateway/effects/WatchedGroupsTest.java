@@ -193,6 +193,32 @@ final class WatchedGroupsTest {
   }
 
   @Test
+  void addsNoTargetOfAMoveThatPrecedesTheWatchOfItsSource() throws IOException {
+    createCluster("T01", "T02");
+    var seal = ZoneSeal.newBuilder().setTimestamp(9).setSequence(40);
+    applyChange(
+        MembershipChange.newBuilder()
+            .setZoneMoveEnd(ZoneMoveEnd.newBuilder().setMoveId(startMove(1, 2)).setSeal(seal)));
+    startMove(0, 1);
+
+    assertThat(selectGroups("").parseCursor("0:1,1:70@5").groups()).containsExactly(0, 1);
+    assertThat(selectGroups("").parseCursor("0:1,1:39@5").groups()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void holdsTheFreezeOfAMoveWhoseTargetItHasNotAdded() throws IOException {
+    createCluster("T01", "T02");
+    WatchedGroups groups = selectGroups("");
+    List<Position> positions = groups.parseCursor("0:1@5").positions();
+    var events =
+        List.of(new ZoneMoveEvent(startMove(0, 2), ZoneMoveEvent.Kind.FROZEN, Optional.empty()));
+    assertThat(groups.isBeforeSeal(events, positions)).isTrue();
+
+    assertThat(groups.pollNewGroups()).extracting(Position::getGroup).containsExactly(2);
+    assertThat(groups.isBeforeSeal(events, positions)).isFalse();
+  }
+
+  @Test
   void refusesAPrefixThatIsWiderThanTheCursorOfASnapshot() throws IOException {
     createCluster("T01", "T02");
     assertThat(selectGroups("").resolveCursor("0:1@5").join().groups()).containsExactly(0);
