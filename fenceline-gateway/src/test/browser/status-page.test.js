@@ -131,20 +131,6 @@ test("shows that a direct commit was compensated", async (context) => {
   await page.getByText("It has since been compensated.").waitFor();
 });
 
-test("names the group that recorded the outcome of a moved zone", async (context) => {
-  const decision = { ...createDecision("moved"), home: "T01/moved" };
-  const { certificate } = await postJson("/v1/decisions/abort", decision);
-  const target = 1 - certificate.group;
-  runCommand("zone", "move", decision.home, `--to=${target}`);
-  const page = await openPage(context, token);
-  await lookUpDecision(page, decision);
-  await page.locator("#decision").getByText("ABORTED", { exact: true }).waitFor();
-  assert.match(
-    await page.locator("#decision p").first().innerText(),
-    new RegExp(`epoch ${certificate.epoch} of group ${certificate.group}, .* of group ${target}`),
-  );
-});
-
 test("says that nothing is recorded for a new name, and why a lookup is refused", async (context) => {
   const page = await openPage(context, token);
   await lookUpDecision(page, createDecision("never-submitted"));
@@ -416,4 +402,18 @@ test("shows the alarm of a restored group until the operator accepts it", async 
   runCommand("group", "accept-restore", "--group=0");
   await page.getByRole("button", { name: "Group 0: healthy" }).waitFor();
   await alarm.waitFor({ state: "hidden" });
+});
+
+test("names the group that recorded the outcome of a moved zone", async (context) => {
+  const decision = { ...createDecision("moved"), home: "T01/moved" };
+  const { certificate } = await postJson("/v1/decisions/abort", decision);
+  const target = 1 - certificate.group;
+  runCommand("zone", "move", decision.home, `--to=${target}`);
+  const page = await openPage(context, token);
+  await lookUpDecision(page, decision);
+  await page.locator("#decision").getByText("ABORTED", { exact: true }).waitFor();
+  assert.match(
+    await page.locator("#decision p").first().innerText(),
+    new RegExp(`epoch ${certificate.epoch} of group ${certificate.group}, .* of group ${target}`),
+  );
 });
