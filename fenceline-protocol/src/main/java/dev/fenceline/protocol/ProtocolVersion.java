@@ -96,6 +96,11 @@ public enum ProtocolVersion {
     return isAtLeast(V5);
   }
 
+  /** Whether a group lists its resources for a copy that includes the pages of an open move. */
+  public boolean listsResourcesDuringImport() {
+    return isAtLeast(V5);
+  }
+
   /** Whether an outage change names the state that its sender has seen. */
   public boolean fencesOutageChanges() {
     return isAtLeast(V5);

@@ -7,7 +7,6 @@ import dev.fenceline.ledger.ReplicatedShardState;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.FailoverResult;
-import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.protocol.wire.Outage;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,10 +27,6 @@ import picocli.CommandLine.Spec;
             + " earlier command. Run it on the shard's host, as the shard's user.")
 final class CopyStateCommand implements Callable<Integer> {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
-
-  /** A shard raises its bound by each receipt, so it need not wait for another group. */
-  private static final GroupTimeQuery TIME_QUERY =
-      GroupTimeQuery.newBuilder().setAllowsProvisionalBound(true).build();
 
   @Spec CommandSpec spec;
   @Mixin StoppedShardOptions options;
@@ -67,7 +62,11 @@ final class CopyStateCommand implements Callable<Integer> {
     List<Outage> outageChanges = options.listOutageChanges(directory, group);
     StateCopier.Copy copy =
         NettyClients.readState(
-            directory.getRoot(), options.getShard(), group, REQUEST_TIMEOUT, TIME_QUERY);
+            directory.getRoot(),
+            options.getShard(),
+            group,
+            REQUEST_TIMEOUT,
+            /* isForShard= */ true);
     Optional<FailoverResult> replicated;
     try (var consumer = NettyClients.openConsumer(directory, options.getShard(), _ -> {})) {
       replicated = ReplicatedShardState.readState(directory.getConfig(), consumer, group);

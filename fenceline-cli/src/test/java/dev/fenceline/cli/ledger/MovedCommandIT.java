@@ -177,24 +177,33 @@ final class MovedCommandIT {
   }
 
   @Test
-  void readsAMovingResourceWithOneTerminalsGrant() throws Exception {
+  void readsAndCopiesTheLedgerDuringAMove() throws Exception {
     String crane = "T01/open-1/crane";
     commitCommands("open", crane);
     awaitClaim("open", crane);
     int target = 1 - planner.getConfig().getGroup(crane);
+    var query = ResourceQuery.newBuilder().setResource(crane).build();
     // The seal waits for this consumer, so the move stays open.
     executor.close();
     commitCommands("unfinished", crane);
     assertThat(runCommand("zone move T01/open-1 --timeout-ms=5000 --to=" + target).exitCode())
         .isOne();
     try (var ledger = new LedgerClient(initialDirectory, Principal.ofCoordinator(1), TIMEOUT)) {
-      var query = ResourceQuery.newBuilder().setResource(crane).build();
       await().atMost(TIMEOUT).until(() -> ledger.readResource(query).join().getVersion() == 2);
       assertThatThrownBy(() -> StateCopy.readState(root, Principal.OPERATOR, target, TIMEOUT))
           .hasMessageContaining("--cancel");
+
+      Principal shard = Principal.ofConsumer(0);
+      cluster.killMember(shard);
+      runCommand("external copy-state --index=0 --group=" + target).getOutput();
+      cluster.start(List.of(shard));
     } finally {
-      runCommand("zone move T01/open-1 --cancel").getOutput();
       startExecutor();
+      moveZone("T01/open-1");
+    }
+    try (var ledger = new LedgerClient(ClusterDirectory.open(root), PLANNER, TIMEOUT)) {
+      assertThat(ledger.readResource(query).join().getVersion()).isEqualTo(2);
+      assertThat(ledger.readStatus(target).join().getViolationsList()).isEmpty();
     }
   }
 

@@ -3,7 +3,6 @@ package dev.fenceline.client.delivery;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.wire.GroupTimeQuery;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,8 +39,7 @@ public record StateCopy(
    */
   public static StateCopy readState(
       Path directory, Principal principal, int group, Duration timeout) {
-    return NettyClients.readState(
-            directory, principal, group, timeout, GroupTimeQuery.getDefaultInstance())
+    return NettyClients.readState(directory, principal, group, timeout, /* isForShard= */ false)
         .state();
   }
 }

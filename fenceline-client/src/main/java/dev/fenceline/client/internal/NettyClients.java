@@ -17,7 +17,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.evidence.EvidenceFiles;
 import dev.fenceline.protocol.evidence.Fork;
-import dev.fenceline.protocol.wire.GroupTimeQuery;
 import dev.fenceline.transport.NettyNode;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -163,14 +162,14 @@ public final class NettyClients {
   /**
    * Implements {@link StateCopy#readState}.
    *
-   * @param timeQuery selects whether the copy's {@code maxRestoredTimestamp} may be provisional
+   * @param isForShard as in {@link StateCopier}
    */
   public static StateCopier.Copy readState(
-      Path root, Principal principal, int group, Duration timeout, GroupTimeQuery timeQuery) {
+      Path root, Principal principal, int group, Duration timeout, boolean isForShard) {
     try (FencelineClient client =
             openClient(root, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
         EffectConsumer consumer = EffectConsumer.open(root, principal)) {
-      return new StateCopier(consumer, client, group, timeout, timeQuery).copyState();
+      return new StateCopier(consumer, client, group, timeout, isForShard).copyState();
     }
   }
 

@@ -4,6 +4,7 @@ import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
 import dev.fenceline.client.delivery.Delivery;
@@ -40,6 +41,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads each resource at a different time, and then replays the blocks that committed meanwhile,
@@ -52,6 +54,9 @@ public final class StateCopier {
   private static final int RESOURCE_BYTES = 256;
 
   private static final int LEASE_BYTES = 128;
+
+  /** The heap of a page and of its applied records, for each serialized byte. */
+  private static final int PAGE_EXPANSION = 4;
 
   private static final Comparator<TimeWindow> WINDOW_ORDER =
       Comparator.comparingLong(TimeWindow::start).thenComparingLong(TimeWindow::end);
@@ -93,29 +98,42 @@ public final class StateCopier {
   private final FencelineClient client;
   private final int group;
   private final Duration timeout;
-  private final GroupTimeQuery timeQuery;
+  private final boolean isForShard;
   private final Map<String, CopiedResource> resources = new TreeMap<>();
+  private final List<ZoneMoveStatus> importedPages = new ArrayList<>();
   private final AtomicLong heapBytes = new AtomicLong();
 
+  /**
+   * @param isForShard whether the reader accepts a provisional bound, which it raises by each
+   *     receipt, and the pages of an open move
+   */
   public StateCopier(
       EffectConsumer consumer,
       FencelineClient client,
       int group,
       Duration timeout,
-      GroupTimeQuery timeQuery) {
+      boolean isForShard) {
     this.consumer = consumer;
     this.client = client;
     this.group = group;
     this.timeout = timeout;
-    this.timeQuery = timeQuery;
+    this.isForShard = isForShard;
   }
 
   /**
    * A copy, and what a reader of a provisional bound needs beside it.
    *
    * @param reservations those that can commit above the bound; empty before rules version 4
+   * @param importedPages the results so far with a page of an open move into the group
    */
-  public record Copy(StateCopy state, Optional<RestoredReservations> reservations) {}
+  public record Copy(
+      StateCopy state,
+      Optional<RestoredReservations> reservations,
+      List<ZoneMoveStatus> importedPages) {
+    public Copy(StateCopy state, Optional<RestoredReservations> reservations) {
+      this(state, reservations, List.of());
+    }
+  }
 
   public Copy copyState() {
     if (consumer.readCertifiedHead(group, timeout).join().getSequence() == 0) {
@@ -125,9 +143,14 @@ public final class StateCopier {
     }
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
-    for (List<String> names = listResources("");
+    ZoneMove openImport = findOpenImport();
+    int importingMoveId = openImport == null ? 0 : openImport.id();
+    if (openImport != null) {
+      readEarlierPages(openImport, start);
+    }
+    for (List<String> names = listResources("", importingMoveId);
         !names.isEmpty();
-        names = listResources(names.get(names.size() - 1))) {
+        names = listResources(names.get(names.size() - 1), importingMoveId)) {
       for (int index = 0; index < names.size(); index += CONCURRENT_READ_COUNT) {
         names.stream()
             .skip(index)
@@ -143,7 +166,7 @@ public final class StateCopier {
             start,
             consumer.readCertifiedHead(group, timeout).join(),
             timeout,
-            this::replayDelivery);
+            delivery -> replayDelivery(delivery, importingMoveId));
     int activatedMoveId = readActivatedMoveId(end);
     GroupTimeAnswer time = readTime();
     if (time.getRestartEpoch() != restartEpoch) {
@@ -173,7 +196,60 @@ public final class StateCopier {
             activatedMoveId),
         time.hasRestoredReservations()
             ? Optional.of(time.getRestoredReservations())
-            : Optional.empty());
+            : Optional.empty(),
+        List.copyOf(importedPages));
+  }
+
+  /** Returns the move whose pages the copy includes, if the group has yet to activate one. */
+  private @Nullable ZoneMove findOpenImport() {
+    ZoneMove move = client.getConfig().getShardMap().findOpenMove();
+    return isForShard
+            && client.getConfig().getProtocolVersion().listsResourcesDuringImport()
+            && move != null
+            && move.target() == group
+            && inspectMove(move).getActivationSequence() == 0
+        ? move
+        : null;
+  }
+
+  /** Collects the pages of {@code move} through the block of {@code end}. */
+  private void readEarlierPages(ZoneMove move, Position end) {
+    try {
+      BoundedStream.deliverThrough(
+          consumer,
+          MovedZoneStreams.getTargetStart(client.getConfig(), move),
+          end,
+          timeout,
+          delivery ->
+              delivery.blocks().stream()
+                  .filter(block -> block.getSequence() <= end.getSequence())
+                  .forEach(block -> collectPages(block, move.id())));
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof DeliveryException failure
+              && failure.getCode() == DeliveryException.Code.POSITION_PRUNED
+          ? new CompletionException(createImportFailure())
+          : exception;
+    }
+  }
+
+  private void collectPages(DeliveredBlock block, int moveId) {
+    for (ZoneMoveStatus status : listMoveResults(block)) {
+      if (status.hasImportedPage() && status.getMoveId() == moveId) {
+        reserveHeap((long) status.getSerializedSize() * PAGE_EXPANSION);
+        importedPages.add(status);
+      }
+    }
+  }
+
+  private static List<ZoneMoveStatus> listMoveResults(DeliveredBlock block) {
+    return ZoneResults.listStatuses(((VerifiedBlock) block).block().results());
+  }
+
+  private DeliveryException createImportFailure() {
+    return new DeliveryException(
+        DeliveryException.Code.UNAVAILABLE,
+        group,
+        "a zone is moving into the group, and the copy would lack its pages. If that move waits for this consumer, end it with `fenceline zone move ZONE --cancel`, repeat the copy, and then move the zone again");
   }
 
   /**
@@ -253,12 +329,20 @@ public final class StateCopier {
     }
   }
 
-  private void replayDelivery(Delivery delivery) {
-    if (delivery.blocks().stream().anyMatch(block -> !block.listZoneRecords().isEmpty())) {
-      throw new DeliveryException(
-          DeliveryException.Code.UNAVAILABLE,
-          group,
-          "a zone has moved into the group during the copy");
+  private void replayDelivery(Delivery delivery, int importingMoveId) {
+    for (DeliveredBlock block : delivery.blocks()) {
+      if (listMoveResults(block).stream()
+          .anyMatch(
+              status ->
+                  status.getMoveId() == importingMoveId
+                      ? status.getActivationSequence() > 0
+                      : status.hasImportedPage())) {
+        throw new DeliveryException(
+            DeliveryException.Code.UNAVAILABLE,
+            group,
+            "a zone has moved into the group during the copy");
+      }
+      collectPages(block, importingMoveId);
     }
     for (DeliveredBranch branch : delivery.listBranches()) {
       branch
@@ -271,19 +355,17 @@ public final class StateCopier {
     return resources.computeIfAbsent(name, unused -> new CopiedResource());
   }
 
-  private List<String> listResources(String afterName) {
+  private List<String> listResources(String afterName, int importingMoveId) {
     return runQuery(
             Query.newBuilder()
-                .setResourceList(ResourceListQuery.newBuilder().setAfterResource(afterName)))
+                .setResourceList(
+                    ResourceListQuery.newBuilder()
+                        .setAfterResource(afterName)
+                        .setImportingMoveId(importingMoveId)))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
-                    ZoneRouter.isMoveFailure(failure)
-                        ? new DeliveryException(
-                            DeliveryException.Code.UNAVAILABLE,
-                            group,
-                            "a zone is moving into the group, so its state cannot be copied. If that move waits for this consumer, end it with `fenceline zone move ZONE --cancel`, repeat the copy, and then move the zone again")
-                        : failure))
+                    ZoneRouter.isMoveFailure(failure) ? createImportFailure() : failure))
         .join()
         .getResourceList()
         .getResourcesList();
@@ -302,7 +384,8 @@ public final class StateCopier {
   }
 
   private GroupTimeAnswer readTime() {
-    return runQuery(Query.newBuilder().setGroupTime(timeQuery)).join().getGroupTime();
+    var query = GroupTimeQuery.newBuilder().setAllowsProvisionalBound(isForShard);
+    return runQuery(Query.newBuilder().setGroupTime(query)).join().getGroupTime();
   }
 
   private CompletableFuture<Answer> runQuery(Query.Builder query) {

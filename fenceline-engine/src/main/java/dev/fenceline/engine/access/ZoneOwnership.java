@@ -162,10 +162,13 @@ public final class ZoneOwnership {
     }
   }
 
-  /** Throws while a zone is on its way here: a copy of the group's state would lack its pages. */
-  public void checkNoImport() throws RefusalException {
+  /**
+   * Throws during a move into the group other than {@code allowedMoveId}: a copy of the group's
+   * state would lack its pages.
+   */
+  public void checkNoImport(int allowedMoveId) throws RefusalException {
     ZoneMove open = shardMap.findOpenMove();
-    if (open != null && open.target() == group) {
+    if (open != null && open.target() == group && open.id() != allowedMoveId) {
       throw createMovingRefusal(open, open.selector());
     }
   }

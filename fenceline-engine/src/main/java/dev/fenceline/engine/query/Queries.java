@@ -90,7 +90,7 @@ public final class Queries {
     if (query.hasOutcome()) {
       state.ownership.checkHome(query.getOutcome(), /* isAdmission= */ false);
     } else if (query.hasResourceList()) {
-      state.ownership.checkNoImport();
+      state.ownership.checkNoImport(query.getResourceList().getImportingMoveId());
     } else if (query.hasResource()
         || (query.hasHistory() && !query.getHistory().getAllowsFormerOwner())) {
       String name =

@@ -33,6 +33,7 @@ import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.UnseenCommands;
 import dev.fenceline.protocol.wire.UnverifiedRestore;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -99,6 +100,10 @@ public final class GroupState implements AutoCloseable {
     state.status.setSequence(copy.position().getSequence()).setPosition(copy.position().toString());
     if (copy.activatedMoveId() > 0) {
       state.status.getZoneImportBuilder().setActivatedMoveId(copy.activatedMoveId());
+    }
+    for (ZoneMoveStatus page : source.importedPages()) {
+      ZoneImports.applyStatus(
+          page, state.status.getZoneImportBuilder(), state.resources, state::addViolation);
     }
     state.recoveries.addRecovery(
         inherited.toBuilder()
