@@ -35,8 +35,8 @@ def run_fenceline(*arguments: str, directory: str = "cluster") -> str:
     return subprocess.check_output(command, text=True)
 
 
-def execute_sql(statement: str) -> list[Any]:
-    with closing(sqlite3.connect(DATABASE, timeout=TIMEOUT_SECONDS)) as connection, connection:
+def execute_sql(statement: str, database: Path = DATABASE) -> list[Any]:
+    with closing(sqlite3.connect(database, timeout=TIMEOUT_SECONDS)) as connection, connection:
         return connection.execute(statement).fetchall()
 
 
@@ -215,6 +215,11 @@ def check_zone_moves() -> None:
     run_command = partial(run_fenceline, directory="moves")
     crane, log_path, names = "T01/quay-1/crane", Path("moved-commands.jsonl"), list[str]()
 
+    database = Path("moved.db")
+
+    def read_names() -> list[str]:
+        return [json.loads(line)["command"] for line in log_path.read_text().splitlines()]
+
     def commit_command() -> None:
         names.append(f"step-{len(names)}")
         effect = {"op": "external_command", "resource": crane, "command": names[-1]}
@@ -235,14 +240,25 @@ def check_zone_moves() -> None:
         move_zone(1)
         move_zone(0)
         run_command("member", "add", "consumer-1", "--groups=0,1")
-        consumer = [*CONSUMER[:-3], "moves/members/consumer-1", "1", "moved.db"]
+        consumer = [*CONSUMER[:-3], "moves/members/consumer-1", "1", str(database)]
         subprocess.check_call([*consumer, "init", "execute-commands"])
         log = stack.enter_context(log_path.open("w"))
-        stack.callback(stack.enter_context(subprocess.Popen([*consumer, "run"], stdout=log)).kill)
+        process = stack.enter_context(subprocess.Popen([*consumer, "run"], stdout=log))
+        stack.callback(process.kill)
         move_zone(1)
-        wait_until(lambda: log_path.read_text().count("\n") >= len(names))
-    executed_names = [json.loads(line)["command"] for line in log_path.read_text().splitlines()]
-    assert executed_names == names, f"the commands ran as {executed_names}"
+        wait_until(lambda: len(read_names()) >= len(names))
+        assert read_names() == names, f"the commands ran as {read_names()}"
+
+        # The database now lacks group 1, as before a `member edit`, so it must repeat nothing.
+        process.kill()
+        process.wait()
+        execute_sql("DELETE FROM positions WHERE group_id = 1", database)
+        execute_sql("DELETE FROM effects WHERE group_id = 1", database)
+        stack.callback(stack.enter_context(subprocess.Popen([*consumer, "run"], stdout=log)).kill)
+        wait_until(lambda: len(execute_sql("SELECT * FROM positions", database)) == 2)
+        commit_command()
+        wait_until(lambda: read_names()[-1] == names[-1])
+    assert read_names() == names, f"with an added group, the commands ran as {read_names()}"
 
 
 def main() -> None:

@@ -91,13 +91,7 @@ final class EffectStore implements AutoCloseable {
                   "INSERT INTO shared_consumer VALUES (?)", sharedConsumer.getAsInt());
             }
             for (Position head : heads) {
-              store.executeUpdate(
-                  "INSERT INTO positions VALUES (?, ?, ?, ?, ?)",
-                  head.getGroup(),
-                  Position.createStart(head.getGroup()).toString(),
-                  head.getSequence(),
-                  skipsCommands,
-                  head.getEpoch());
+              store.addGroup(Position.createStart(head.getGroup()), head, skipsCommands);
             }
           });
     }
@@ -126,15 +120,30 @@ final class EffectStore implements AutoCloseable {
     return store;
   }
 
-  /**
-   * Starts a group that the database lacks at its first block. If the database is an outdated
-   * backup, the group's acknowledgements refuse that position.
-   */
-  synchronized void addGroup(int group) throws SQLException {
+  /** The blocks through {@code head} may have been delivered before, to another database. */
+  synchronized void addGroup(Position start, Position head, boolean skipsCommands)
+      throws SQLException {
     executeUpdate(
-        "INSERT OR IGNORE INTO positions VALUES (?, ?, 0, 0, 0)",
-        group,
-        Position.createStart(group).toString());
+        "INSERT INTO positions VALUES (?, ?, ?, ?, ?)",
+        head.getGroup(),
+        start.toString(),
+        head.getSequence(),
+        skipsCommands,
+        head.getEpoch());
+    notifyAll();
+  }
+
+  synchronized boolean hasGroup(int group) throws SQLException {
+    try (PreparedStatement query =
+            prepareStatement("SELECT 1 FROM positions WHERE group_id = ?", group);
+        ResultSet rows = query.executeQuery()) {
+      return rows.next();
+    }
+  }
+
+  synchronized boolean hasReached(Position position) throws SQLException {
+    int group = position.getGroup();
+    return hasGroup(group) && !position.isAfter(loadPosition(group).position());
   }
 
   /** Returns the consumer whose instances run the commands, unless this database decides alone. */
@@ -169,7 +178,7 @@ final class EffectStore implements AutoCloseable {
 
   /** Waits until the saved position of its group has reached {@code position}. */
   synchronized void awaitPosition(Position position) throws SQLException, InterruptedException {
-    while (position.isAfter(loadPosition(position.getGroup()).position())) {
+    while (!hasReached(position)) {
       wait();
     }
   }

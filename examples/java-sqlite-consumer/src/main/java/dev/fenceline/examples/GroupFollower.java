@@ -49,9 +49,11 @@ final class GroupFollower {
 
   /** Subscribes again after a retryable failure, such as a restore that awaits the operator. */
   Void followGroup() throws SQLException, InterruptedException {
-    store.addGroup(group);
     while (true) {
       try {
+        if (!store.hasGroup(group)) {
+          addGroup();
+        }
         verifyDatabase();
         EffectStore.SavedPosition saved = store.loadPosition(group);
         Subscription subscription =
@@ -72,6 +74,31 @@ final class GroupFollower {
       }
       Thread.sleep(RETRY_INTERVAL_MS);
     }
+  }
+
+  /**
+   * Starts a group that the consumer has gained. Another program may have run its commands so far,
+   * or the database is a backup from before this one ran them.
+   */
+  private void addGroup() throws ExecutionException, InterruptedException, SQLException {
+    Position head = consumer.readHead(group, HEAD_TIMEOUT).get();
+    Position start = Position.createStart(group);
+    Subscription probe = consumer.subscribeForReplay(start, head, delivery -> {});
+    try {
+      probe.getStartConfirmation().get();
+    } catch (ExecutionException wrapper) {
+      if (!(wrapper.getCause() instanceof DeliveryException failure)
+          || failure.getCode() != DeliveryException.Code.POSITION_PRUNED) {
+        throw wrapper;
+      }
+      start = head;
+    }
+    probe.cancel();
+    probe.getTermination().exceptionally(pruned -> null).get();
+    store.addGroup(start, head, /* skipsCommands= */ true);
+    System.err.println(
+        "group=%d is new to the database: it saves the effects after sequence=%d, and runs the commands after sequence=%d"
+            .formatted(group, start.getSequence(), head.getSequence()));
   }
 
   /**
@@ -154,11 +181,7 @@ final class GroupFollower {
   }
 
   private boolean isPending(Position seal) throws SQLException {
-    if (!consumer.listGroups().contains(seal.getGroup())) {
-      return false;
-    }
-    store.addGroup(seal.getGroup());
-    return seal.isAfter(store.loadPosition(seal.getGroup()).position());
+    return consumer.listGroups().contains(seal.getGroup()) && !store.hasReached(seal);
   }
 
   private void saveDelivery(Delivery delivery) throws SQLException {
