@@ -8,9 +8,10 @@ import java.util.List;
  * State of a zone that is moving into the group. It holds no command. Only a consumer that keeps
  * state for each group needs it: one that reads both groups has seen the effects themselves.
  *
- * <p>Page 0 replaces the zone's leases, windows and balances. The state is exact once the zone is
- * {@link ZoneMoveEvent.Kind#ACTIVATED}. A restore can repeat pages, so skip those of an activated
- * move or through {@link StateCopy#activatedMoveId}, and a known index above 0.
+ * <p>Page 0 discards the resources of any earlier pages whose move was not activated. A resource's
+ * first record in a move replaces its leases. The state is exact once the zone is {@link
+ * ZoneMoveEvent.Kind#ACTIVATED}. A restore can repeat pages, so skip those of an activated move or
+ * through {@link StateCopy#activatedMoveId}, and a known index above 0.
  *
  * @param resources in order; a resource can occur repeatedly, also in later pages
  */

@@ -4,9 +4,12 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A group's resources by name. The recently changed ones are in the heap, and the rest on disk. */
@@ -53,6 +56,20 @@ public final class ResourceMap implements AutoCloseable {
   @Nullable LedgerResource findResource(String name) {
     LedgerResource resource = heapResources.get(name);
     return resource != null || spilled == null ? resource : spilled.readResource(name, leaseCache);
+  }
+
+  /** Lists the names of the matching resources. It reads all of those on disk. */
+  List<String> listNames(Predicate<LedgerResource> predicate) {
+    List<String> names = new ArrayList<>();
+    heapResources.values().stream()
+        .filter(predicate)
+        .forEach(resource -> names.add(resource.getName()));
+    if (spilled != null) {
+      names.addAll(
+          spilled.listNames(
+              predicate.and(resource -> !heapResources.containsKey(resource.getName()))));
+    }
+    return names;
   }
 
   /** Loads or creates a resource, which the caller may change until it is evicted. */

@@ -103,6 +103,21 @@ public final class ResourceTable {
     }
   }
 
+  /**
+   * Empties the resources of an import that was never activated. A restore of its source can have
+   * lost some of them, so that no later import replaces those.
+   */
+  void discardImport(int importNumber) {
+    for (String name : resources.listNames(resource -> resource.importNumber == importNumber)) {
+      LedgerResource resource = resources.openResource(name);
+      resource.removeLeases(Long.MIN_VALUE, Long.MAX_VALUE);
+      resource.clearBlockedWindows();
+      resource.balance = 0;
+      resource.version = 0;
+      resources.evictResources(this::removeRecentResource);
+    }
+  }
+
   /** The first record of each import replaces what an earlier copy has left of the resource. */
   void importResource(ZoneRecordPage.ResourceRecord imported, int importNumber) {
     LedgerResource resource = resources.openResource(imported.resource());
@@ -169,7 +184,7 @@ public final class ResourceTable {
       LedgerResource resource, long version, CommitPosition commit, Observer observer) {
     if (isPrefixMissing && resource.version == 0 && version > 1) {
       resource.isPartial = true;
-    } else if (version != resource.version + 1) {
+    } else if (version != resource.version + 1 && !isDiscarded(resource)) {
       observer.onViolation(
           describeViolation(resource, version, commit, "it follows version=" + resource.version));
       if (version <= resource.version) {
@@ -186,6 +201,11 @@ public final class ResourceTable {
     resource.version = version;
     resource.setLastCommit(commit);
     return true;
+  }
+
+  /** The group may continue after the version of the discarded import. */
+  private static boolean isDiscarded(LedgerResource resource) {
+    return resource.version == 0 && resource.importNumber != 0;
   }
 
   /** Returns why the effect is infeasible, or null after it is applied. */

@@ -11,7 +11,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -36,6 +39,10 @@ final class SpilledResources implements AutoCloseable {
   /** It occurs in no UTF-8 text, so the chunks follow the resources, whose keys are their names. */
   private static final byte CHUNK_KEY_PREFIX = (byte) 0xff;
 
+  private interface ResourceVisitor {
+    void visitResource(LedgerResource resource) throws IOException;
+  }
+
   /** The content at one point, for another thread. Close it before the database. */
   final class View implements AutoCloseable {
     private final Snapshot snapshot = database.getSnapshot();
@@ -43,19 +50,13 @@ final class SpilledResources implements AutoCloseable {
 
     /** Writes each resource as a snapshot holds it, except those with {@code omittedNames}. */
     void writeTo(DataOutput output, Set<String> omittedNames) throws IOException {
-      try (RocksIterator iterator = database.newIterator(snapshotOptions)) {
-        for (iterator.seekToFirst();
-            iterator.isValid() && iterator.key()[0] != CHUNK_KEY_PREFIX;
-            iterator.next()) {
-          String name = new String(iterator.key(), UTF_8);
-          if (!omittedNames.contains(name)) {
-            decodeResource(name, iterator.value(), null).writeTo(output, this);
-          }
-        }
-        iterator.status();
-      } catch (RocksDBException exception) {
-        throw createFailure(exception);
-      }
+      visitResources(
+          snapshotOptions,
+          resource -> {
+            if (!omittedNames.contains(resource.getName())) {
+              resource.writeTo(output, this);
+            }
+          });
     }
 
     LeaseChunk readChunk(int resourceIndex, long chunkEnd) {
@@ -122,6 +123,37 @@ final class SpilledResources implements AutoCloseable {
       byte[] value = database.get(name.getBytes(UTF_8));
       return value == null ? null : decodeResource(name, value, cache);
     } catch (IOException | RocksDBException exception) {
+      throw createFailure(exception);
+    }
+  }
+
+  /** Lists the names of the resources that match {@code predicate} as they were last written. */
+  List<String> listNames(Predicate<LedgerResource> predicate) {
+    List<String> names = new ArrayList<>();
+    try {
+      visitResources(
+          readOptions,
+          resource -> {
+            if (predicate.test(resource)) {
+              names.add(resource.getName());
+            }
+          });
+    } catch (IOException exception) {
+      throw createFailure(exception);
+    }
+    return names;
+  }
+
+  private void visitResources(ReadOptions version, ResourceVisitor visitor) throws IOException {
+    try (RocksIterator iterator = database.newIterator(version)) {
+      for (iterator.seekToFirst();
+          iterator.isValid() && iterator.key()[0] != CHUNK_KEY_PREFIX;
+          iterator.next()) {
+        visitor.visitResource(
+            decodeResource(new String(iterator.key(), UTF_8), iterator.value(), null));
+      }
+      iterator.status();
+    } catch (RocksDBException exception) {
       throw createFailure(exception);
     }
   }

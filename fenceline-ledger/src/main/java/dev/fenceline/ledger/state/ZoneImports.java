@@ -26,6 +26,9 @@ final class ZoneImports {
     if (status.hasImportedPage()) {
       long index = status.getImportedPage().getIndex();
       if (index == 0) {
+        if (progress.getMoveId() > progress.getActivatedMoveId()) {
+          resources.discardImport(progress.getImportNumber());
+        }
         progress.setMoveId(moveId).setPageCount(0).setImportNumber(progress.getImportNumber() + 1);
       }
       if (moveId == progress.getMoveId() && index == progress.getPageCount()) {

@@ -3,6 +3,8 @@ package dev.fenceline.ledger.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.LedgerEntry;
@@ -20,11 +22,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ZoneImportsTest {
   private static final String BERTH = "T01/quay/berth";
+  private static final String OTHER_BERTH = "T01/quay/other-berth";
 
   private GroupState state = new GroupState();
   private long sequence;
@@ -57,6 +65,44 @@ class ZoneImportsTest {
         .containsExactly(3L, 7L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "11, 1", "1, 100"})
+  void discardsAResourceThatOnlyACancelledMoveHasCopied(
+      long nextVersion, int maxHeapCount, @TempDir Path directory) {
+    state = new GroupState(new ResourceMap(maxHeapCount, directory));
+    importPage(1, 0, 10, createLease(0));
+    importResources(1, 1, OTHER_BERTH, OTHER_BERTH + 2);
+    importResources(5, 0, OTHER_BERTH);
+    activateZone(5, 1);
+    assertThat(readBerth()).isEqualTo(ResourceAnswer.getDefaultInstance());
+
+    Result.Builder booking = Result.newBuilder();
+    booking
+        .getAppliedBuilder()
+        .setCommitTimestamp(1)
+        .setPart(
+            ByteString.copyFrom(
+                PartCodec.encodePart(List.of(new Effect.AcquireLease(BERTH, 0, 1, "other")))))
+        .addVersions(nextVersion);
+    sequence++;
+    applyResult(booking.build());
+
+    assertThat(state.getStatus().getViolationsList()).isEmpty();
+    assertThat(readBerth().getVersion()).isEqualTo(nextVersion);
+    assertThat(readBerth().getLeases(0).getHolder()).isEqualTo("other");
+    state.close();
+  }
+
+  @Test
+  void keepsAnActivatedZoneAtTheNextImport() {
+    importPage(1, 0, 10, createLease(0));
+    activateZone(1, 1);
+    importResources(5, 0, OTHER_BERTH);
+    importResources(7, 0, OTHER_BERTH);
+
+    assertThat(readBerth().getBalance()).isEqualTo(10);
+  }
+
   @Test
   void reportsAnActivationWithoutAllPages() {
     importPage(1, 1, 10);
@@ -76,7 +122,18 @@ class ZoneImportsTest {
     ZoneResource.Builder berth =
         ZoneResource.newBuilder().setResource(BERTH).setVersion(balance).setBalance(balance);
     Arrays.stream(leases).forEach(berth::addLeases);
-    ByteString records = ZoneRecords.newBuilder().addResources(berth).build().toByteString();
+    applyPage(moveId, index, ZoneRecords.newBuilder().addResources(berth));
+  }
+
+  private void importResources(int moveId, long index, String... names) {
+    ZoneRecords.Builder records = ZoneRecords.newBuilder();
+    Arrays.stream(names)
+        .forEach(name -> records.addResourcesBuilder().setResource(name).setVersion(1));
+    applyPage(moveId, index, records);
+  }
+
+  private void applyPage(int moveId, long index, ZoneRecords.Builder page) {
+    ByteString records = page.build().toByteString();
     applyStatus(
         ZoneMoveStatus.newBuilder()
             .setMoveId(moveId)
@@ -93,7 +150,10 @@ class ZoneImportsTest {
   }
 
   private void applyStatus(ZoneMoveStatus.Builder status) {
-    Result result = Result.newBuilder().setZoneMove(status.setSequence(++sequence)).build();
+    applyResult(Result.newBuilder().setZoneMove(status.setSequence(++sequence)).build());
+  }
+
+  private void applyResult(Result result) {
     state.applyEntry(
         LedgerEntry.newBuilder()
             .setSequence(sequence)
