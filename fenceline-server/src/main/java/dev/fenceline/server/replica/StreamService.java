@@ -7,6 +7,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -31,6 +32,7 @@ final class StreamService {
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final FileWithdrawals withdrawals;
+  private final Membership membership;
   private final int group;
   private final ExecutionChain chain;
   private final StateStore store;
@@ -47,6 +49,7 @@ final class StreamService {
       FileWithdrawals withdrawals) {
     this.withdrawals = withdrawals;
     this.config = environment.config();
+    this.membership = environment.membership();
     this.group = environment.keyring().getPrincipal().group();
     this.chain = chain;
     this.store = store;
@@ -60,12 +63,7 @@ final class StreamService {
     }
     polls.remove(connection);
     if (!mayReadGroup(connection.getPeer())) {
-      sendPage(
-          connection,
-          fromSequence,
-          createRefusal(
-              ErrorCode.PERMISSION_DENIED,
-              connection.getPeer() + " lacks a grant for a terminal of group=" + group));
+      sendPage(connection, fromSequence, createDenial(connection.getPeer()));
     } else if (fromSequence < 1) {
       sendPage(
           connection,
@@ -100,17 +98,30 @@ final class StreamService {
   /** Returns whether {@code reader} may see the data of every terminal in this group. */
   boolean mayReadGroup(Principal reader) {
     return !withdrawals.isGroupWithdrawn(reader)
-        && permissions.computeIfAbsent(
-            reader,
-            _ ->
-                switch (reader.role()) {
-                  case REPLICA -> reader.group() == group;
-                  case OPERATOR -> true;
-                  case CONSUMER ->
-                      config.members().containsKey(reader)
-                          && config.getMember(reader).consumedGroups().contains(group);
-                  case COORDINATOR -> config.isGrantedGroup(reader, group);
-                });
+        && permissions.computeIfAbsent(reader, _ -> isReader(config, reader));
+  }
+
+  private boolean isReader(ClusterConfig source, Principal reader) {
+    return switch (reader.role()) {
+      case REPLICA -> reader.group() == group;
+      case OPERATOR -> true;
+      case CONSUMER ->
+          source.members().containsKey(reader)
+              && source.getMember(reader).consumedGroups().contains(group);
+      case COORDINATOR -> source.isGrantedGroup(reader, group);
+    };
+  }
+
+  /** A denial ends the stream, so it needs the group to have ordered every change that it knows. */
+  private StreamPage.Builder createDenial(Principal reader) {
+    ClusterConfig known = membership.getConfig();
+    return known.getGeneration() > config.getGeneration() && isReader(known, reader)
+        ? createRefusal(
+            ErrorCode.UNAVAILABLE,
+            "group=%d has yet to order generation=%d".formatted(group, known.getGeneration()))
+        : createRefusal(
+            ErrorCode.PERMISSION_DENIED,
+            reader + " lacks a grant for a terminal of group=" + group);
   }
 
   private void sendReceipt(Connection connection, long sequence) {

@@ -13,10 +13,13 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.StreamPage;
 import dev.fenceline.protocol.wire.StreamRequest;
 import dev.fenceline.server.storage.DataDirectory;
@@ -28,6 +31,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +49,7 @@ class StreamServiceTest {
   private DataDirectory data;
   private RocksStateStore store;
   private StreamService service;
+  private Membership membership;
 
   @BeforeEach
   void storeBlocks(@TempDir Path path) throws IOException {
@@ -79,6 +84,7 @@ class StreamServiceTest {
     store.storeCheckpoint(replacement, StateStore.View::close);
     store.awaitCheckpoints();
     chain.loadSnapshot();
+    membership = environment.membership();
     service =
         new StreamService(
             environment, chain, store, new FileWithdrawals(environment.membership(), 0));
@@ -119,6 +125,32 @@ class StreamServiceTest {
       assertThat(page.getFragment().getOffset()).isEqualTo(largeBlock.getSerializedSize());
       assertThat(page.getFragment().getData().size()).isZero();
     }
+  }
+
+  @Test
+  void deniesNoReaderWhoseGrantTheGroupHasYetToOrder() {
+    Principal added = Principal.ofConsumer(7);
+    ClusterConfig applied = membership.getConfig();
+    var entry =
+        new ClusterConfig.Member(ByteString.copyFrom(new byte[32]), "", 0, 0, Set.of(), List.of(0));
+    membership.restoreChanges(
+        List.of(
+            MembershipChanges.signChange(
+                applied,
+                new DigestKeyring(Principal.OPERATOR),
+                MembershipChanges.createMemberChange(applied, added, entry))));
+
+    assertThat(requestRefusal(added)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(requestRefusal(Principal.ofConsumer(8))).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    service.setConfig(membership.getConfig());
+    assertThat(requestRefusal(added)).isEqualTo(ErrorCode.ERROR_CODE_UNSPECIFIED);
+  }
+
+  private ErrorCode requestRefusal(Principal reader) {
+    var readerConnection = new RecordingConnection(reader);
+    service.onStreamRequest(
+        readerConnection, StreamRequest.newBuilder().setFromSequence(1).build());
+    return readerConnection.frames.removeLast().getStreamPage().getRefusal().getCode();
   }
 
   private StreamPage requestPage(long fromSequence, int fragmentOffset) {
