@@ -54,10 +54,11 @@ public record ConfirmedChoice<T>(RestartChoice<T> choice, int replicaCount, List
       List<String> objections = new ArrayList<>();
       for (Input<T> input : RestartChoice.selectHistory(inputs, Input::log, membership, group)) {
         T other = input.backup();
+        if (other.equals(chosen)) {
+          continue;
+        }
         try {
-          if (other.equals(chosen)) {
-            continue;
-          } else if (check.haveEqualRows(chosen, other)) {
+          if (check.haveEqualRows(chosen, other)) {
             equal.add(other);
           } else {
             different.add(other);
