@@ -232,7 +232,7 @@ final class ReplacedStandbyTest {
   }
 
   private long commitCommand() {
-    long sequence = blocks.size() + 1;
+    long sequence = blocks.size() + 1L;
     boolean isDown = replicated.getOutages().getOutagesCount() > 0;
     expectedStates.put(sequence, isDown ? COMMAND_REFUSED : COMMAND_EXECUTED);
     byte[] part = PartCodec.encodePart(List.of(new Effect.ExternalCommand(CRANE, "lift")));

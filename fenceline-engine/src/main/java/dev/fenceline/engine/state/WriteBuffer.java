@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * depends on which checkpoints are stored, provided that every change of the rows goes through it.
  */
 public final class WriteBuffer {
+  @SuppressWarnings("ArrayRecordComponent")
   private record KeyRange(byte[] fromKey, byte[] toKey) {
     boolean containsKey(byte[] key) {
       return Arrays.compareUnsigned(fromKey, key) <= 0 && Arrays.compareUnsigned(key, toKey) < 0;
