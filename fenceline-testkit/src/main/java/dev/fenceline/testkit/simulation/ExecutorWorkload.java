@@ -84,6 +84,13 @@ final class ExecutorWorkload {
     }
   }
 
+  /** Adds a group, in which the instances must start by themselves. */
+  void addGroup() {
+    countEvent.accept("executor_group_additions");
+    cluster.runUntil(
+        Simulation.PROGRESS_TIMEOUT, "a group is added", membership.addGroup()::isDone);
+  }
+
   /** Confirms each restore that has no reconciliation yet. */
   void reconcileCommands() {
     MembershipLog log = cluster.getMembership().getConfig().log();

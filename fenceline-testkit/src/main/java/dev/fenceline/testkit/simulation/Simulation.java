@@ -205,6 +205,10 @@ public final class Simulation {
               name -> zoneMoveCounts.merge("zone_move." + name, 1L, Long::sum));
       zones.moveZones(durationNanos);
       faults.repairFaults();
+      if (executors != null) {
+        zones.finishOpenMove();
+        executors.addGroup();
+      }
       // Few moves reach their last steps during the faults.
       workload.scheduleOperations(30, durationNanos / 2);
       zones.moveZones(durationNanos / 2);

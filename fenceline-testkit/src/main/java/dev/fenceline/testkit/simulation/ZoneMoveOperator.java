@@ -176,8 +176,8 @@ final class ZoneMoveOperator {
   private ZoneMoveStart drawStart() {
     ClusterConfig config = cluster.getMembership().getConfig();
     List<ZoneMove> moves = config.log().listZoneMoves();
-    int groupCount = cluster.getPlan().groupCount();
-    String zone = ClusterPlan.getZone(sampler.drawIndex(groupCount));
+    int groupCount = config.getActiveGroupCount();
+    String zone = ClusterPlan.getZone(sampler.drawIndex(cluster.getPlan().groupCount()));
     ZoneMoveStart.Builder start = ZoneMoveStart.newBuilder();
     if (!moves.isEmpty()
         && moves.getLast().state() == ZoneMove.State.COMPLETED
