@@ -11,7 +11,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 | question | rejected | chosen |
 | --- | --- | --- |
-| How do two executors exclude each other? | A row for each claimed command. It would also catch overlapping filters, but a new instance would have to try each command since the finished cursor, in order. | One permanent state for all unfiltered executors. An update declares its scope, and the two kinds refuse each other. |
+| How do two executors exclude each other? | Only a row for each claimed command. It doubles the writes, and a new instance would have to try each command since the finished cursor, in order. | One permanent state for all unfiltered executors. An update declares its scope, and the two kinds refuse each other. Only filtered executors also write such a row. |
 | How does a group change from one kind to the other? | Never, as first designed. | A takeover sets the scope of its own state, and an unfiltered executor merges the states whose instances are all gone. |
 | How does the group learn the roles? | From the ports in the cluster file, which an edit can change. | The switch lists the shards, and later changes carry the port. |
 | What does a first start skip? | Inheriting those commands as claims, as first designed. It sends a report for each, and turns the ledger's earlier `EXECUTED` into `UNKNOWN`. | A range of blocks in the group's state, which begins where the ledger's answers end. |
@@ -26,6 +26,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 - The list of shards was first a field of version 5. Version 4 orders the switch, so every switch was refused.
 - A subscriber that becomes an instance of an abandoned state never "joins", so the old rule left it at a pruned cursor for good. With one state for each group it had no other index to use.
+- The first version left overlapping filters to the user. But its own remedy made them overlap in time: once an unfiltered executor had got a filter, a second one started at its own old position, and ran the first one's commands again.
 - A read that only declares the scope must raise the revision, or the instance ignores its result and reads again.
 
 ## Verification

@@ -3,6 +3,7 @@ package dev.fenceline.client.stream;
 import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.stream.CommandQueue.Entry;
 import dev.fenceline.client.stream.CommandQueue.Phase;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.FailoverUpdate;
 import java.util.ArrayDeque;
@@ -11,6 +12,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which commands the active instance claims, and which the group has granted to it. The
@@ -22,6 +25,8 @@ final class EpochClaims {
       CommandResult.ofUnknown("an instance claimed it, and did not report");
   private static final CommandResult RESTORED =
       CommandResult.ofUnknown("it may have run before a restore");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochClaims.class);
 
   private final CommandQueue queue;
   private final ReportQueue reports;
@@ -37,6 +42,7 @@ final class EpochClaims {
   private long appliedRevision = -1;
   private long appliedCursor = -1;
   private boolean isLimitReached;
+  private boolean hasLoggedDenial;
 
   /** {@code takeover} is the first state of the epoch. */
   EpochClaims(CommandQueue queue, ReportQueue reports, FailoverState takeover) {
@@ -79,7 +85,10 @@ final class EpochClaims {
         continue;
       }
       boolean isRestored = entry.id.commitTimestamp() <= state.getMaxRestoredTimestamp();
-      if (entry.cursor <= takeover.getInheritedCursor() && !inheritedResources.contains(resource)) {
+      if (state.getDeniedCursorsList().contains(entry.cursor)) {
+        skipDeniedCommand(entry);
+      } else if (entry.cursor <= takeover.getInheritedCursor()
+          && !inheritedResources.contains(resource)) {
         entry.phase = Phase.DONE;
         reports.addInherited(entry.cursor, entry.id, isRestored ? RESTORED : INHERITED);
       } else if (state.getRevision() > returnRevision && !returnedResources.contains(resource)) {
@@ -141,7 +150,7 @@ final class EpochClaims {
     while (remainingCount > 0 && !rotation.isEmpty()) {
       Deque<Entry> entries = rotation.removeFirst();
       if (entries.size() > keptCount) {
-        isChanged |= entries.removeFirst().phase == Phase.UNCLAIMED;
+        isChanged |= addClaim(update, state, entries.removeFirst());
         remainingCount--;
         rotation.addLast(entries);
       }
@@ -153,6 +162,29 @@ final class EpochClaims {
         .filter(cursor -> cursor > queue.getDeliveredCursor())
         .forEach(update::addReturnedCursors);
     return isChanged;
+  }
+
+  /** Returns whether the claim is new. The group cannot see a filter, so it gets each command. */
+  private static boolean addClaim(FailoverUpdate.Builder update, FailoverState state, Entry entry) {
+    boolean isNew = entry.phase == Phase.UNCLAIMED;
+    if (isNew && state.getScope() == CommandScope.SCOPE_FILTERED) {
+      update
+          .addClaimsBuilder()
+          .setCursor(entry.cursor)
+          .setCommand(ReportQueue.createReport(entry.id, CommandResult.ofUnknown("")));
+    }
+    return isNew;
+  }
+
+  private void skipDeniedCommand(Entry entry) {
+    entry.phase = Phase.DONE;
+    if (!hasLoggedDenial) {
+      hasLoggedDenial = true;
+      LOGGER.warn(
+          "Skipped command {} on {}, which has a report or a claim of another shared consumer. If their filters overlap, that resource's commands can run out of order",
+          entry.id,
+          entry.command.resource());
+    }
   }
 
   /** The commands become unclaimed before the update is sent, since its result may never arrive. */

@@ -79,7 +79,7 @@ final class ReportQueue {
         .forEach(entry -> entry.certification().completeExceptionally(failure));
   }
 
-  private static CommandReport createReport(CommandId id, CommandResult result) {
+  static CommandReport createReport(CommandId id, CommandResult result) {
     return CommandReport.newBuilder()
         .setCommitTimestamp(id.commitTimestamp())
         .setBranchId(id.branchId().bytes())

@@ -76,6 +76,11 @@ final class Applications {
             .build());
   }
 
+  /** No later first start runs a command through {@code sequence}. */
+  void recordUnfilteredClaims(long sequence) {
+    formerSubscriberSequence = Math.max(formerSubscriberSequence, sequence);
+  }
+
   boolean isInstance(int consumer, int sharedConsumer) {
     ExecutorInstance instance = instances.get(consumer);
     return instance != null && instance.getSharedConsumer() == sharedConsumer;

@@ -55,10 +55,10 @@ public final class CommandReports {
    */
   void addReport(Principal sender, CommandReport report) {
     group.budget.addCost(BlockBudget.PAGE_COST);
-    if (isExpired(report) || report.getCommitTimestamp() > group.clock.getTimestamp()) {
+    if (!isRetained(report)) {
       return;
     }
-    CommandReport stored = findRow(report);
+    CommandReport stored = findReport(report);
     if (stored == null
         || (stored.getState() == CommandState.COMMAND_UNKNOWN
             && report.getState() != CommandState.COMMAND_UNKNOWN)) {
@@ -71,6 +71,27 @@ public final class CommandReports {
               .build()
               .toByteArray());
     }
+  }
+
+  /**
+   * Returns false if {@code command} has a report, or another shared consumer has claimed it. Until
+   * the report, its row has {@code COMMAND_PENDING} and the index of the shared consumer.
+   */
+  boolean tryClaim(int sharedConsumer, CommandReport command) {
+    group.budget.addCost(BlockBudget.PAGE_COST);
+    if (!isRetained(command)) {
+      return true;
+    }
+    CommandReport claim =
+        CommandReport.newBuilder()
+            .setState(CommandState.COMMAND_PENDING)
+            .setConsumer(sharedConsumer)
+            .build();
+    CommandReport stored = findRow(command);
+    if (stored == null) {
+      rows.putRow(createKey(command), claim.toByteArray());
+    }
+    return stored == null || stored.equals(claim);
   }
 
   /**
@@ -92,7 +113,7 @@ public final class CommandReports {
               .setBranchId(applied.getBranchId())
               .setEffectIndex(cursor.getIndex())
               .setCommand(cursor.getText());
-      CommandReport stored = isExpired(report) ? null : findRow(report);
+      CommandReport stored = isExpired(report) ? null : findReport(report);
       if (stored != null) {
         reports.add(report.mergeFrom(stored).build());
       } else if (group.sharedConsumers.mayHaveExecutor()) {
@@ -140,6 +161,15 @@ public final class CommandReports {
 
   private boolean isExpired(CommandReportOrBuilder report) {
     return report.getCommitTimestamp() <= group.retention.getPrunedTimestamp();
+  }
+
+  private boolean isRetained(CommandReport report) {
+    return !isExpired(report) && report.getCommitTimestamp() <= group.clock.getTimestamp();
+  }
+
+  private @Nullable CommandReport findReport(CommandReportOrBuilder command) {
+    CommandReport stored = findRow(command);
+    return stored == null || stored.getState() == CommandState.COMMAND_PENDING ? null : stored;
   }
 
   private @Nullable CommandReport findRow(CommandReportOrBuilder report) {

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.CommandClaim;
 import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailoverAction;
@@ -71,11 +72,7 @@ public final class SharedConsumers {
     }
     FailoverResult.Builder reply = FailoverResult.newBuilder();
     if (isScoped) {
-      if (state.getScope() == CommandScope.SCOPE_UNDECLARED) {
-        state.setScope(update.getScope()).setRevision(state.getRevision() + 1);
-      } else if (isActive(sender, update, state)) {
-        state.setScope(update.getScope());
-      }
+      declareScope(sender, update, state);
       applications.recordInstance(sender.index(), state.getSharedConsumer());
       holds.findUnreconciledGroup().ifPresent(reply::setUnreconciledGroup);
     }
@@ -248,6 +245,8 @@ public final class SharedConsumers {
     }
     checkOutageSize(update.getOutages());
     CommandReports.checkReports(update.getReportsList());
+    CommandReports.checkReports(
+        update.getClaimsList().stream().map(CommandClaim::getCommand).toList());
   }
 
   private void checkRole(Principal sender, FailoverUpdate update) throws RefusalException {
@@ -264,6 +263,19 @@ public final class SharedConsumers {
       // The sender repeats the update once it has learned of the switch.
       throw new RefusalException(
           ErrorCode.UNAVAILABLE, ReasonCode.COMMAND_SCOPE_MISSING, group.group);
+    }
+  }
+
+  private void declareScope(Principal sender, FailoverUpdate update, FailoverState.Builder state) {
+    if (state.getScope() == CommandScope.SCOPE_UNDECLARED) {
+      state.setScope(update.getScope()).setRevision(state.getRevision() + 1);
+    } else if (state.getScope() != update.getScope() && isActive(sender, update, state)) {
+      if (state.getScope() == CommandScope.SCOPE_ALL) {
+        // Its claims so far name no commands, so they could not exclude those of a new filter.
+        applications.recordUnfilteredClaims(
+            CommandCursors.getCoveredSequence(state.getClaimedCursor() - 1) + 1);
+      }
+      state.setScope(update.getScope());
     }
   }
 
@@ -300,7 +312,7 @@ public final class SharedConsumers {
     return listApplications().stream().filter(state -> state.getScope() == scope).findFirst();
   }
 
-  /** Selects the state so that no two shared consumers run a command, unless filters overlap. */
+  /** Selects the state so that an unfiltered shared consumer is the only one. */
   private FailoverState.Builder loadScopedState(int sender, FailoverUpdate update)
       throws RefusalException {
     int shared = update.getSharedConsumer();
@@ -452,6 +464,7 @@ public final class SharedConsumers {
         .setEpoch(state.getEpoch() + 1)
         .setInstanceId(update.getInstanceId())
         .setActiveConsumer(sender.index())
+        .clearDeniedCursors()
         .setInheritedCursor(state.getClaimedCursor());
   }
 
@@ -500,6 +513,12 @@ public final class SharedConsumers {
       update.getReturnedCursorsList().stream()
           .filter(cursor -> cursor > state.getFinishedCursor() && cursor <= claimed)
           .forEach(state::addReturnedCursors);
+      state.clearDeniedCursors();
+      for (CommandClaim claim : update.getClaimsList()) {
+        if (!group.commandReports.tryClaim(state.getSharedConsumer(), claim.getCommand())) {
+          state.addDeniedCursors(claim.getCursor());
+        }
+      }
     }
     if (update.getAction() == FailoverAction.FAILOVER_RELEASE) {
       state.clearInstanceId();

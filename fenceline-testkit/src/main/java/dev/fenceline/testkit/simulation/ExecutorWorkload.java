@@ -63,10 +63,14 @@ final class ExecutorWorkload {
     oracle = new CommandOracle(cluster.getMonitor().getViolations());
     int maxClaimedCommands = sampler.selectOne(1, 4, 64);
     boolean usesOwnIndexes = hasPermanentState() && sampler.drawPercent(50);
+    boolean hasFilter = !usesOwnIndexes && sampler.drawPercent(40);
     for (int index = 1; index <= INSTANCE_COUNT; index++) {
       var options =
           ExecutorOptions.forSharedConsumer(usesOwnIndexes ? index : 1)
               .withMaxClaimedCommands(maxClaimedCommands);
+      if (hasFilter) {
+        options = options.withResourceFilter(_ -> true);
+      }
       nodes.add(
           new ExecutorNode(cluster, Principal.ofConsumer(index), options, this::startCommand));
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Which commands an executor claims and returns. A command's text is its crane's name and a number,
@@ -146,6 +147,58 @@ final class CommandClaimScenarioTest {
     cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(started).isEqualTo(listTexts("idle", 3));
+  }
+
+  @Test
+  void runsACommandOnceAlthoughTwoFiltersSelectIt() {
+    createCluster(1, ProtocolVersion.LATEST);
+    for (int consumer = 1; consumer <= 2; consumer++) {
+      startInstance(
+          consumer, ExecutorOptions.forSharedConsumer(consumer).withResourceFilter(_ -> true));
+    }
+    commitCommands("idle", 3);
+    commitCommands("slow", 1);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(started).containsExactlyInAnyOrder("idle-0", "idle-1", "idle-2", "slow-0");
+    finishSlowCommand();
+    cluster.runFor(CLAIM_TIMEOUT);
+    assertThat(readFinalStates()).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void repeatsNoClaimOfAnExecutorThatHasSinceGotAFilter() {
+    createCluster(1, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS);
+    commitCommands("slow", 1);
+    waitUntilStarted("slow-0", TAKEOVER_TIMEOUT);
+    first.kill();
+    ExecutorNode narrowed =
+        startInstance(1, OPTIONS.withResourceFilter(resource -> resource.endsWith("/idle")));
+    cluster.runUntil(TAKEOVER_TIMEOUT, "the filter applies", () -> narrowed.isActive(0));
+    commitCommands("slow", 1);
+
+    startInstance(
+        2,
+        ExecutorOptions.forSharedConsumer(2)
+            .withResourceFilter(resource -> resource.endsWith("/slow")));
+
+    waitUntilStarted("slow-1", TAKEOVER_TIMEOUT);
+    assertThat(started).containsExactly("slow-0", "slow-1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The stream pauses once 4,096 commands wait",
+      withExceptions = AssertionError.class)
+  void runsOtherCranesBesideABacklogThatFillsTheQueue() {
+    startInstances(ProtocolVersion.LATEST);
+    commitCommands("slow", 4_500);
+    cluster.runFor(Duration.ofSeconds(1));
+    commitCommands("idle", 1);
+    cluster.runFor(TAKEOVER_TIMEOUT);
+
+    assertThat(started).contains("idle-0");
   }
 
   @Test
