@@ -8,11 +8,15 @@ import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.config.GroupAdditions;
+import dev.fenceline.protocol.config.MemberSecrets;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.wire.GroupActivation;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.TerminalAddition;
 import dev.fenceline.protocol.wire.ZoneMoveEnd;
@@ -21,16 +25,19 @@ import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that lacks a membership change. T01 has the groups 0 and 1, and T02 2 and 3. */
 final class WatchedGroupsTest {
@@ -252,6 +259,37 @@ final class WatchedGroupsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(groups::pollNewGroups)
         .withMessageContaining("also selects the groups [2]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A grant names no position, and the group's first block may be pruned",
+      withExceptions = AssertionError.class)
+  void startsAGroupOfALaterGrantAfterItsFirstBlock() throws IOException {
+    createCluster("T01");
+    Map<Principal, ClusterConfig.Member> replicas = new HashMap<>();
+    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+      Principal replica = Principal.ofReplica(4, index);
+      ClusterConfig.Member template = config.getMember(Principal.ofReplica(0, index));
+      replicas.put(
+          replica,
+          template
+              .withAddress(template.host(), 9000 + index, 0)
+              .withPublicKey(new MemberSecrets(replica, directory.loadAuthority()).getPublicKey()));
+    }
+    applyChange(GroupAdditions.createAddition(config, replicas, List.of()));
+    applyChange(
+        MembershipChange.newBuilder().setGroupActivation(GroupActivation.newBuilder().setGroup(4)));
+    applyChange(
+        MembershipChange.newBuilder()
+            .setTerminal(TerminalAddition.newBuilder().setName("T03").addGroups(4)));
+    WatchedGroups groups = selectGroups("");
+    groups.parseCursor("start");
+    ClusterConfig.Member granted =
+        config.getMember(COORDINATOR).withAccess(Set.of("T01", "T03"), List.of());
+    applyChange(MembershipChanges.createMemberChange(config, COORDINATOR, granted));
+
+    assertThat(groups.pollNewGroups().getFirst()).isNotEqualTo(Position.createStart(4));
   }
 
   private void assertMissingGroups(String prefix, String cursor, String expectedGroups) {

@@ -342,6 +342,58 @@ final class MovedZoneClientScenarioTest {
   }
 
   @Test
+  void watchesFromASnapshotWhileAMoveStaysOpenPastTheRetention() {
+    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.RETENTION_SECONDS, 20), 0);
+    startMove();
+    for (int index = 0; index < 30; index++) {
+      commitCurrentLine(ClusterPlan.getZone(1), "filler-" + index);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    SnapshotCursor cursor =
+        scenario
+            .awaitResult(getClient(0).openReadSnapshot(ResourceSelection.ofPrefix(ACCOUNT)))
+            .getCursor();
+    commitCurrentLine(ZONE, "before");
+    submitFreeze(2_000);
+    sealZone();
+    commitCurrentLine(ZONE, "after");
+
+    List<Long> versions = new ArrayList<>();
+    Watch watch =
+        startReader()
+            .watchEffects(
+                cursor,
+                ACCOUNT,
+                (branches, _) ->
+                    branches.forEach(each -> versions.add(each.effects().getFirst().version())));
+    cluster.runUntil(
+        Scenario.TIMEOUT,
+        "the watch has both versions, or has ended",
+        () -> versions.size() >= 2 || watch.getTermination().isDone());
+    assertThat(versions).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void opensASnapshotOfAMovingZoneWhoseTargetIsDown() {
+    startMove();
+    scenario.dropFrames((sender, _, _) -> sender.isReplicaOf(1));
+
+    assertThat(
+            scenario
+                .awaitResult(getClient(0).openReadSnapshot(ResourceSelection.ofPrefix(ACCOUNT)))
+                .getCursor()
+                .positions())
+        .extracting(Position::getGroup)
+        .containsExactly(0);
+  }
+
+  private void commitCurrentLine(String zone, String name) {
+    Branch line = Branch.of(new Effect.PostLedgerLine(zone + "/account", 1, 0, ""));
+    scenario.awaitCommit(
+        getClient(0).commit(getClient(0).createDecisionId(zone, name), List.of(line)));
+  }
+
+  @Test
   void endsAWatchWhosePrefixIsWiderThanItsSnapshot() {
     SnapshotCursor cursor =
         scenario

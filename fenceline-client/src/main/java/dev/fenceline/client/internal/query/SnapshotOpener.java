@@ -6,27 +6,32 @@ import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.internal.call.Dispatcher;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.decision.BranchEncoder;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.ZoneRouter;
+import dev.fenceline.client.stream.MovedZoneStreams;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.runtime.Environment;
-import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.ScanQuery;
 import dev.fenceline.protocol.wire.TimestampProof;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Chooses the timestamps of snapshots. models/snapshot_time.pml checks the steps. */
 public final class SnapshotOpener {
@@ -72,9 +77,12 @@ public final class SnapshotOpener {
                 group,
                 passBarriers(selection, groupSegments, version)
                     .thenCompose(unused -> readTime(group, TimestampProof.getDefaultInstance()))));
+    CompletableFuture<List<Position>> targetPositions =
+        readTargetPosition(selection, shardMap, times.keySet());
     CompletableFuture<ReadSnapshot> opened =
         awaitAll(times.values())
             .thenCompose(unused -> raiseClocks(times))
+            .thenCompose(cursor -> targetPositions.thenApply(added -> addPositions(cursor, added)))
             .thenApply(
                 cursor ->
                     new SnapshotReader(dispatcher, sessions, selection, segments, version, cursor));
@@ -103,6 +111,47 @@ public final class SnapshotOpener {
                 segments ->
                     passBarriers(selection, segments.stream().limit(count).toList(), version))
             .toList());
+  }
+
+  /**
+   * Returns a current position in the target of an open move of the selection, since that of the
+   * move's start may be pruned. The final barriers show that it precedes the activation. The list
+   * is empty if the target does not answer, which must not fail a snapshot of the source.
+   */
+  private CompletableFuture<List<Position>> readTargetPosition(
+      ResourceSelection selection, ShardMap shardMap, Set<Integer> groups) {
+    ZoneMove move = shardMap.findOpenMove();
+    if (move == null
+        || !groups.contains(move.source())
+        || groups.contains(move.target())
+        || !isMoved(selection, shardMap, move)) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return CompletableFuture.supplyAsync(
+            () -> QuorumRead.createNonce(environment), dispatcher::execute)
+        .thenCompose(
+            nonce ->
+                dispatcher.startCall(
+                    new GroupTimeCall(
+                        sessions, move.target(), nonce, TimestampProof.getDefaultInstance()),
+                    Duration.ofNanos(Timing.STALL_NANOS)))
+        .handle((time, failure) -> failure == null ? List.of(getPosition(time)) : List.of());
+  }
+
+  private static boolean isMoved(ResourceSelection selection, ShardMap shardMap, ZoneMove move) {
+    return selection instanceof ResourceSelection.Resources named
+        ? named.resources().stream().anyMatch(resource -> shardMap.isMovedBy(resource, move))
+        : MovedZoneStreams.listMoves(shardMap, ((ResourceSelection.Prefix) selection).prefix())
+            .contains(move);
+  }
+
+  private static SnapshotCursor addPositions(SnapshotCursor cursor, List<Position> added) {
+    return new SnapshotCursor(
+        cursor.timestamp(), Stream.concat(cursor.positions().stream(), added.stream()).toList());
+  }
+
+  private static Position getPosition(TimestampProof time) {
+    return Position.parseReceipt(time.getVerdict().getProof().getReceipts(0).toByteArray());
   }
 
   public ReadSnapshot resumeSnapshot(ResourceSelection selection, String pageToken) {
@@ -192,8 +241,7 @@ public final class SnapshotOpener {
     List<CompletableFuture<TimestampProof>> raised = new ArrayList<>();
     times.forEach(
         (group, time) -> {
-          CommitProof proof = time.join().getVerdict().getProof();
-          positions.add(Position.parseReceipt(proof.getReceipts(0).toByteArray()));
+          positions.add(getPosition(time.join()));
           if (time.join().getTimestamp() < highest.getTimestamp()) {
             raised.add(readTime(group, highest));
           }
