@@ -6,4 +6,6 @@
 
 **Fix.** The watch reads such a group through a further consumer, on the same handler thread, and closes it at its end. Making a watch exclusive would have broken programs that work until a move.
 
-**Test.** `ZoneMoveIT.checkWatch`.
+A second tester showed that a registered consumer's watch then got `POSITION_ACKNOWLEDGED`, from the acknowledgements of the group's other reader. The further consumer now ignores those.
+
+**Tests.** `ZoneMoveIT.checkWatch`, and `EffectConsumerTest.watchesAGroupWhoseOtherReaderHasAcknowledgedLaterBlocks`.

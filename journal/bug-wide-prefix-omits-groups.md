@@ -7,4 +7,7 @@
 **Fix.** `MovedZoneStreams.checkCoverage` refuses a prefix that selects another group, at the start and after each membership change. Adding that group is impossible, since the cursor has no position for it.
 An outdated reader would refuse a valid cursor after a move that has emptied a group, so it first learns a quorum's changes. An empty prefix still means all effects of the cursor's groups.
 
+The first fix required every group of the terminal. A model-run tester showed that a move of `T09/yard-1` then ended a watch of `T09/quay-`, and that `now` could follow a source outside its selection.
+The check now follows only the moves that can hold the prefix, and `followsEverySelectedZoneThroughRandomMoves` tries random moves with each kind of prefix.
+
 **Tests.** `WatchedGroupsTest.refusesAPrefixThatIsWiderThanTheCursorOfASnapshot` and the two after it, and `MovedZoneClientScenarioTest.endsAWatchWhosePrefixIsWiderThanItsSnapshot`.

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** The rules by which a reader of several groups follows a zone from one stream to another. */
 public final class MovedZoneStreams {
@@ -88,45 +87,54 @@ public final class MovedZoneStreams {
 
   /**
    * Throws {@link UncoveredPrefixException} if a group that {@code cursor} lacks can have an effect
-   * with {@code prefix} after its snapshot. An empty prefix selects only the cursor's groups. The
-   * cursor must include the result of {@link #addTargets}.
+   * with {@code prefix} after its snapshot. An empty prefix selects only the cursor's groups.
    */
   public static void checkCoverage(
       ClusterConfig config, Principal reader, SnapshotCursor cursor, String prefix) {
     if (prefix.isEmpty()) {
       return;
     }
-    ShardMap shardMap = config.getShardMap();
-    Predicate<String> isReadable =
-        terminal ->
-            reader.role() != Principal.Role.COORDINATOR || config.isGranted(reader, terminal);
-    List<Integer> namedGroups = cursor.positions().stream().map(Position::getGroup).toList();
     Set<Integer> missingGroups = new TreeSet<>();
-    for (String terminal : shardMap.terminals().keySet()) {
-      if (isReadable.test(terminal)
+    for (String terminal : config.terminals().keySet()) {
+      if ((reader.role() != Principal.Role.COORDINATOR || config.isGranted(reader, terminal))
           && (terminal.startsWith(prefix) || prefix.startsWith(terminal + "/"))) {
-        missingGroups.addAll(
-            hasWholeZone(prefix)
-                ? List.of(shardMap.getGroup(prefix))
-                : shardMap.listGroups(terminal));
+        missingGroups.addAll(collectOwnersAtSnapshot(config, cursor, terminal, prefix));
       }
     }
-    for (ZoneMove move : listMoves(shardMap, prefix)) {
-      if (move.state() == ZoneMove.State.OPEN && namedGroups.contains(move.target())) {
-        // The snapshot can follow a seal that the membership log lacks so far.
-        if (hasWholeZone(prefix) || move.selectsAllZones()) {
-          missingGroups.remove(move.source());
-        }
-      } else if (isReadable.test(move.getTerminal()) && mayFollowSnapshot(config, move, cursor)) {
-        missingGroups.add(move.source());
-      }
-    }
-    missingGroups.removeAll(namedGroups);
+    cursor.positions().forEach(position -> missingGroups.remove(position.getGroup()));
     if (!missingGroups.isEmpty()) {
       throw new UncoveredPrefixException(
           "prefix %s also selects the groups %s, which the snapshot's cursor lacks; open a snapshot of that prefix, or pass no prefix for all effects of the cursor's groups"
               .formatted(Names.quote(prefix), missingGroups));
     }
+  }
+
+  /** Returns the groups that could hold a name of {@code terminal} with {@code prefix}. */
+  private static Set<Integer> collectOwnersAtSnapshot(
+      ClusterConfig config, SnapshotCursor cursor, String terminal, String prefix) {
+    ShardMap original = config.getShardMap().truncateTo(0);
+    Set<Integer> owners =
+        new TreeSet<>(
+            hasWholeZone(prefix)
+                ? List.of(original.getGroup(prefix))
+                : original.listGroups(terminal));
+    for (ZoneMove move : listMoves(config.getShardMap(), prefix)) {
+      // The snapshot can follow a seal that the membership log lacks so far.
+      boolean precedesSnapshot =
+          move.state() == ZoneMove.State.OPEN
+              ? cursor.positions().stream().anyMatch(each -> each.getGroup() == move.target())
+              : move.state() == ZoneMove.State.COMPLETED
+                  && !mayFollowSnapshot(config, move, cursor);
+      if (precedesSnapshot
+          && move.getTerminal().equals(terminal)
+          && owners.contains(move.source())) {
+        if (hasWholeZone(prefix) || move.selectsAllZones()) {
+          owners.remove(move.source());
+        }
+        owners.add(move.target());
+      }
+    }
+    return owners;
   }
 
   private static boolean mayFollowSnapshot(

@@ -152,7 +152,11 @@ final class SnapshotWatch implements Watch {
               EffectConsumer reader = selectConsumer(group);
               if (reader != null) {
                 pausingEvents.remove(group);
-                added.put(group, reader.subscribe(position, this::deliverEffects));
+                // The acknowledgements of an auxiliary's group belong to its other reader.
+                long replayEndSequence = auxiliaries.containsKey(group) ? Long.MAX_VALUE : 0;
+                added.put(
+                    group,
+                    reader.subscribeForReplay(position, replayEndSequence, this::deliverEffects));
                 subscriptions.putAll(added);
               }
             }

@@ -123,7 +123,7 @@ final class WatchedGroups implements GroupSelection {
     ZoneMove open =
         moves.stream().filter(move -> move.state() == ZoneMove.State.OPEN).findAny().orElse(null);
     Map<Integer, CompletableFuture<Position>> heads = new TreeMap<>();
-    if (open != null) {
+    if (open != null && groups.contains(open.source())) {
       CompletableFuture<Position> targetHead = readHead.apply(open.target());
       heads.put(open.target(), targetHead);
       heads.put(open.source(), targetHead.thenCompose(_ -> readHead.apply(open.source())));

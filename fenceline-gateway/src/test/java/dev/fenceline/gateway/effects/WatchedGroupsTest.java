@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.ZoneMoveEvent;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Principal;
@@ -30,9 +31,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +46,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class WatchedGroupsTest {
   private static final Principal COORDINATOR = Principal.ofCoordinator(0);
   private static final String SNAPSHOT_CURSOR = "0:1,1:1,2:1@5";
+
+  private static final List<String> ZONES =
+      List.of("T01/quay-1", "T01/quay-2", "T01/yard-1", "T01/yard-2");
 
   @TempDir Path root;
   private ClusterDirectory directory;
@@ -225,6 +231,60 @@ final class WatchedGroupsTest {
     assertThat(groups.isBeforeSeal(events, positions)).isFalse();
   }
 
+  /** Each cursor must stay valid through all later moves, and name the owner of each zone. */
+  @ParameterizedTest
+  @ValueSource(strings = {"T0", "T01/", "T01/quay-", "T01/quay-1", "T01/quay-1/", "T01/yard-1/a"})
+  void followsEverySelectedZoneThroughRandomMoves(String prefix) throws IOException {
+    createCluster("T01", "T02");
+    ClusterConfig initial = config;
+    for (int seed = 0; seed < 20; seed++) {
+      config = initial;
+      var random = new Random(seed);
+      List<String> cursors = new ArrayList<>();
+      for (long timestamp = 10; timestamp <= 80; timestamp += 10) {
+        cursors.add(createSnapshotCursor(prefix, timestamp));
+        String zone = ZONES.get(random.nextInt(ZONES.size()));
+        int source = config.getGroup(zone);
+        var start =
+            ZoneMoveStart.newBuilder()
+                .setSelector(random.nextInt(3) == 0 ? "T01/*" : zone)
+                .setSource(source)
+                .setTarget((source + 1 + random.nextInt(3)) % 4);
+        applyChange(MembershipChange.newBuilder().setZoneMoveStart(start));
+        var heads =
+            selectGroups(prefix)
+                .readHeads(group -> CompletableFuture.completedFuture(Position.createStart(group)));
+        cursors.add(Cursor.formatCursor(heads.join(), null));
+        assertFollowsOwners(prefix, cursors);
+        completeMove(config.getGeneration(), timestamp + 5);
+        assertFollowsOwners(prefix, cursors);
+      }
+    }
+  }
+
+  private String createSnapshotCursor(String prefix, long timestamp) {
+    Stream<Integer> groups =
+        prefix.indexOf('/') != prefix.lastIndexOf('/')
+            ? Stream.of(config.getGroup(prefix))
+            : (prefix.contains("/") ? Stream.of("T01") : Stream.of("T01", "T02"))
+                .flatMap(terminal -> config.getShardMap().listGroups(terminal).stream());
+    return new SnapshotCursor(timestamp, groups.distinct().map(Position::createStart).toList())
+        .toString();
+  }
+
+  private void assertFollowsOwners(String prefix, List<String> cursors) {
+    List<Integer> owners =
+        ZONES.stream()
+            .filter(zone -> (zone + "/a").startsWith(prefix))
+            .map(config::getGroup)
+            .toList();
+    for (String cursor : cursors) {
+      assertThat(selectGroups(prefix).resolveCursor(cursor).join().groups())
+          .as("cursor=%s after %s", cursor, config.getShardMap().moves())
+          .containsAll(owners);
+    }
+  }
+
   @Test
   void refusesAPrefixThatIsWiderThanTheCursorOfASnapshot() throws IOException {
     createCluster("T01", "T02");
@@ -319,7 +379,7 @@ final class WatchedGroupsTest {
   }
 
   private void completeMove(int id, long sealTimestamp) {
-    var seal = ZoneSeal.newBuilder().setTimestamp(sealTimestamp);
+    var seal = ZoneSeal.newBuilder().setTimestamp(sealTimestamp).setSequence(sealTimestamp);
     applyChange(
         MembershipChange.newBuilder()
             .setZoneMoveEnd(ZoneMoveEnd.newBuilder().setMoveId(id).setSeal(seal)));
