@@ -16,6 +16,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -435,6 +436,34 @@ class LeaseRetentionTest {
                 .getApplied(0)
                 .getVersionsList())
         .containsExactly(1L, 1L);
+  }
+
+  @Test
+  void keepsAPartlyAppliedCommitThatLeavesTheBacklogInTheLastBlockOfTheMigration() {
+    setRules(RulesVersion.V3);
+    Attempt blocker = cluster.createAttempt(postLine(ACCOUNT, 1));
+    cluster.reserveAttempt(1, blocker);
+    Attempt booking =
+        createAttempt(
+                cluster.createDecision(),
+                acquireLease("T01/z1/berth", 0, LEASE_END),
+                postLine(ACCOUNT, 1))
+            .build();
+    commitInBothGroups(booking);
+    cluster.timeMs += 1_100;
+    setRules(RulesVersion.V5);
+    migrateDecisions();
+    cluster.cancelAttempt(blocker);
+    assertThat(participant.engine.isBacklogDue()).isTrue();
+    migrateDecisions();
+    migrateDecisions();
+
+    pruneAt(LEASE_END);
+
+    assertThat(participant.engine.isDecisionMigrationDue()).isFalse();
+    assertThat(readApplied(participant, booking.getDecision()).getAppliedEffects().getAppliedList())
+        .extracting(Applied::getVersionsList)
+        .containsExactly(List.of(1L, 1L));
   }
 
   @Test

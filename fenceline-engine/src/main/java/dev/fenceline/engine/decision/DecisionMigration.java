@@ -132,6 +132,10 @@ public final class DecisionMigration {
       if (Arrays.compareUnsigned(commit.decisionId.getBytes(), getNextKey()) < 0) {
         state.setNextKey(ByteString.copyFrom(commit.decisionId.getBytes()));
       }
+      if (rules.resumesMigrationForLastResults()) {
+        // A step of this block has seen the commit neither in the backlog nor in its row.
+        state.setIsComplete(false);
+      }
     }
   }
 

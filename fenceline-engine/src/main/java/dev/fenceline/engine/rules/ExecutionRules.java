@@ -272,6 +272,11 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
+  /** The migration continues if the block that has completed it also empties the backlog. */
+  public boolean resumesMigrationForLastResults() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean releasesStaleImplicitDates() {
     return version.isAtLeast(V4);
   }
@@ -300,6 +305,11 @@ public final class ExecutionRules {
 
   public boolean indexesChanges() {
     return version.isAtLeast(V2);
+  }
+
+  /** The redo log lists an origin for each lease, also for a commit of rules version 1. */
+  public boolean logsEveryLeaseOrigin() {
+    return version.isAtLeast(V5);
   }
 
   public boolean sizesPagesByHolderLength() {

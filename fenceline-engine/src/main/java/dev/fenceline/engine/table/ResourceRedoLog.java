@@ -18,6 +18,7 @@ import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.RedoBlock;
 import dev.fenceline.protocol.wire.RedoRow;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 
@@ -93,7 +94,7 @@ public final class ResourceRedoLog {
         block
             .addCommits(0)
             .addQueuedParts(commit.part.toByteString())
-            .addAllQueuedLeaseOrigins(commit.listLeaseOrigins());
+            .addAllQueuedLeaseOrigins(listLeaseOrigins(commit));
       } else {
         block.addCommits((int) (commit.appliedLocations.getLong(0) - firstLocation) + 1);
       }
@@ -156,6 +157,13 @@ public final class ResourceRedoLog {
     return rules.limitsCheckpointBytes()
         && cache.getChangedByteCount() >= MIN_SCATTERED_BYTES
         && cache.getChangedLeaseCount() < 2L * cache.getChangeCount();
+  }
+
+  /** A block's commits share one list, so a commit without origins must not leave a gap. */
+  private List<Long> listLeaseOrigins(Commit commit) {
+    return commit.hasLeaseOrigins || !rules.logsEveryLeaseOrigin()
+        ? commit.listLeaseOrigins()
+        : Collections.nCopies(commit.part.listLeaseEffects().size(), 0L);
   }
 
   private void replayBlock(RedoBlock block, BlockResults results, long prunedSequence) {

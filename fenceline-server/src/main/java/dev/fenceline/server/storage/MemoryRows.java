@@ -8,12 +8,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a {@link MemoryStateStore}'s rows. It is not modified once it is published. */
-final class MemoryRows implements StateStore.View, StateStore.Replacement {
+public final class MemoryRows implements StateStore.View, StateStore.Replacement {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(KEY_ORDER);
 
   private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
 
-  MemoryRows copyRows() {
+  public MemoryRows copyRows() {
     MemoryRows copy = new MemoryRows();
     copy.rows.putAll(rows);
     return copy;

@@ -160,6 +160,6 @@ final class AttemptGenerator {
   }
 
   private long drawNumber() {
-    return MessageGenerator.NUMBERS.get(random.nextInt(MessageGenerator.NUMBERS.size()));
+    return MessageGenerator.drawNumber(random);
   }
 }

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * its fields, and with extreme numbers. A new field needs no change here.
  */
 final class MessageGenerator {
-  static final List<Long> NUMBERS =
+  private static final List<Long> NUMBERS =
       List.of(
           0L,
           1L,
@@ -75,6 +75,11 @@ final class MessageGenerator {
     this.role = role;
     this.finisher = finisher;
     remainingBytes = maxBytes;
+  }
+
+  /** Returns a small or an extreme number. */
+  static long drawNumber(RandomGenerator random) {
+    return NUMBERS.get(random.nextInt(NUMBERS.size()));
   }
 
   /** Returns a variant of {@code base}, or any message of its type if it is empty. */
@@ -171,7 +176,7 @@ final class MessageGenerator {
           ? number + selectItem(List.of(0, 0, 0, 1, 2, -1))
           : genuine;
     }
-    long number = selectItem(NUMBERS);
+    long number = drawNumber(random);
     return switch (field.getJavaType()) {
       case INT -> (int) number;
       case LONG -> number;

@@ -70,6 +70,7 @@ public final class ReplicaNode extends Node {
               }
             });
     log.open(environment.scheduler(), this::stopAfterWriteFailure);
+    log.setAppendListener(cluster.getBlockRecorder()::addRecord);
     store =
         store == null
             ? new MemoryStateStore(environment.scheduler(), random)

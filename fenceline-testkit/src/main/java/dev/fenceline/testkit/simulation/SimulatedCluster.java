@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.testkit.byzantine.MessageArchive;
+import dev.fenceline.testkit.fuzz.BlockRecorder;
 import dev.fenceline.testkit.simulation.invariant.FrameLimitMonitor;
 import dev.fenceline.testkit.simulation.invariant.Monitor;
 import dev.fenceline.testkit.simulation.invariant.SignatureMonitor;
@@ -53,6 +54,7 @@ public final class SimulatedCluster {
   private final Map<Integer, MessageArchive> archives = new HashMap<>();
   private final ClientNode operator;
   private final ConsumerNode consumer;
+  private final BlockRecorder blockRecorder = new BlockRecorder();
   private final Map<Principal, Evidence> alarms = new LinkedHashMap<>();
 
   /** Starts every node. {@code traceOutput} receives a line for each event. */
@@ -143,6 +145,10 @@ public final class SimulatedCluster {
 
   public Monitor getMonitor() {
     return monitor;
+  }
+
+  BlockRecorder getBlockRecorder() {
+    return blockRecorder;
   }
 
   SignatureRegistry getSignatures() {

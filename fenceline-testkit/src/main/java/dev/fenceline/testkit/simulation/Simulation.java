@@ -3,8 +3,11 @@ package dev.fenceline.testkit.simulation;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RulesVersion;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.testkit.fuzz.EngineFuzzer;
 import dev.fenceline.testkit.simulation.invariant.CommittedState;
+import dev.fenceline.testkit.simulation.invariant.Monitor;
 import dev.fenceline.testkit.simulation.invariant.ViolationException;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.time.Duration;
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   /** The simulated time that each step of the recovery may take. Liars keep lying meanwhile. */
   static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int FUZZ_ROUND_COUNT = Integer.getInteger("fenceline.fuzzRoundCount", 1);
 
   /**
    * The result of one seed.
@@ -133,13 +138,39 @@ public final class Simulation {
   private static Report runAndReport(
       long seed, SimulatedCluster cluster, Runnable run, Supplier<Map<String, Long>> countEvents) {
     Violations violations = cluster.getMonitor().getViolations();
+    Map<String, Long> counts = new TreeMap<>();
     try {
       run.run();
+      fuzzEngines(seed, cluster, name -> counts.merge("engine_fuzzer." + name, 1L, Long::sum));
     } catch (RuntimeException exception) {
       violations.reportException(exception);
     }
-    return new Report(
-        seed, violations.getFirst(), cluster.getTrace().getFingerprint(), countEvents.get());
+    counts.putAll(countEvents.get());
+    return new Report(seed, violations.getFirst(), cluster.getTrace().getFingerprint(), counts);
+  }
+
+  private static void fuzzEngines(
+      long seed, SimulatedCluster cluster, Consumer<String> countEvent) {
+    Monitor monitor = cluster.getMonitor();
+    ClusterConfig config = cluster.getMembership().getConfig();
+    cluster.getSignatures().stopReporting();
+    var fuzzer =
+        new EngineFuzzer(
+            config,
+            cluster::createKeyring,
+            cluster.getBlockRecorder(),
+            monitor.getViolations(),
+            new SplittableRandom(seed),
+            countEvent);
+    for (int round = 0; round < FUZZ_ROUND_COUNT; round++) {
+      int group = Math.floorMod(seed / 2 + round, config.groupCount());
+      fuzzer.fuzzGroup(
+          group,
+          monitor
+              .findRestoreOracle()
+              .map(oracle -> oracle.getChain(group))
+              .orElseGet(() -> monitor.getState().getChain(group)));
+    }
   }
 
   private void scheduleChanges(long durationNanos) {

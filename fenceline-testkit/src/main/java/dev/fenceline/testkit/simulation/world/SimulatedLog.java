@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,7 @@ public final class SimulatedLog implements WriteAheadLog {
   private int inheritedCount;
   private int damagedPosition = -1;
   private boolean mayHaveLostRecords;
+  private Consumer<MessageLite> appendListener = _ -> {};
   private boolean isSyncRunning;
   private boolean isFull;
   private int stallCount;
@@ -157,8 +159,13 @@ public final class SimulatedLog implements WriteAheadLog {
     mayHaveLostRecords = value;
   }
 
+  public void setAppendListener(Consumer<MessageLite> listener) {
+    appendListener = listener;
+  }
+
   @Override
   public long append(MessageLite record) {
+    appendListener.accept(record);
     records.add(record.toByteString());
     return records.size() - 1L;
   }

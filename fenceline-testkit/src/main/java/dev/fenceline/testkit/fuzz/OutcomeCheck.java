@@ -1,0 +1,83 @@
+package dev.fenceline.testkit.fuzz;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.protocol.batch.ParsedBatch;
+import dev.fenceline.protocol.config.RetentionPolicy;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.testkit.simulation.invariant.Violations;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+
+/** Checks that one group keeps each outcome that it has certified, and for as long as promised. */
+final class OutcomeCheck {
+  private final RetentionPolicy policy;
+  private final int group;
+  private final Violations violations;
+  private final Map<DecisionKey, Verdict> verdicts = new HashMap<>();
+  private long highestTimeSeconds;
+
+  OutcomeCheck(RetentionPolicy policy, int group, Violations violations) {
+    this.policy = policy;
+    this.group = group;
+    this.violations = violations;
+  }
+
+  /** Requires the current rules, since earlier ones must replay their mistakes. */
+  void checkBlock(BlockInput block, BlockResults results) {
+    highestTimeSeconds = Math.max(highestTimeSeconds, block.timeMs() / 1000);
+    Iterator<ByteString> replies = results.getResultsList().iterator();
+    for (ParsedBatch batch : block.batches()) {
+      for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
+        Result result = StreamBlock.parseResult(replies.next());
+        if (result.getVerdict().hasOutcome()) {
+          checkVerdict(result.getVerdict());
+        } else if (result.hasRead()) {
+          checkAnswer(parsed.request().getRead().getQuery(), result.getRead().getAnswer());
+        }
+      }
+    }
+    violations.throwFirst();
+  }
+
+  private void checkVerdict(Verdict verdict) {
+    Verdict first = verdicts.computeIfAbsent(verdict.getDecision(), _ -> verdict);
+    violations.check(
+        first.getOutcome().equals(verdict.getOutcome()),
+        Violations.Invariant.AGREEMENT,
+        "the verdict %s follows %s",
+        verdict,
+        first);
+  }
+
+  private void checkAnswer(Query query, Answer answer) {
+    Verdict verdict =
+        verdicts.get(query.hasOutcome() ? query.getOutcome() : query.getAppliedEffects());
+    if (verdict == null || query.getIsDateImplicit()) {
+      return;
+    }
+    violations.check(
+        !answer.hasOutcome() || answer.getOutcome().getOutcome().equals(verdict.getOutcome()),
+        Violations.Invariant.AGREEMENT,
+        "the answer %s follows %s",
+        answer,
+        verdict);
+    violations.check(
+        answer.getRefusal().getCode() != ErrorCode.DATE_OUT_OF_RETENTION
+            || highestTimeSeconds >= policy.computeRetainedUntil(verdict),
+        Violations.Invariant.RETENTION,
+        "group=%d refuses %s at time=%d, before the retained_until of %s",
+        group,
+        query,
+        highestTimeSeconds,
+        verdict);
+  }
+}
