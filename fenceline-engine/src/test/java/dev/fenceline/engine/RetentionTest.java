@@ -10,6 +10,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -376,6 +377,32 @@ class RetentionTest {
     assertThat(home.engine.getPrunedSequence()).isZero();
     advanceTime(100_000);
     assertThat(home.engine.getPrunedSequence()).isPositive();
+  }
+
+  @Test
+  void findsACommitOfABackwardJumpByNameForOneRetentionAfterPruningResumes() {
+    advanceTime(0);
+    home.clockSkewMs = -HOUR_MS;
+    DecisionKey current = cluster.createDecision();
+    DecisionKey earlier = current.toBuilder().setDate(current.getDate() - 3600).build();
+    List<List<Effect>> fee = List.of(List.of(postLine(HOME_ACCOUNT, 1)));
+    cluster.commitAttempt(cluster.createAttempt(earlier, fee)).getOutcome();
+    home.clockSkewMs = 0;
+    home.acknowledgeBlocks(0);
+    resumePruning(Principal.OPERATOR, home.engine.getPruningPausedAtSequence());
+    advanceTime(50_000);
+    home.acknowledgeBlocks(0);
+
+    DecisionKey retried = current.toBuilder().setDate(cluster.timeMs / 1000).build();
+    Reply retry =
+        cluster.commitAttempt(
+            cluster.createAttempt(retried, fee).toBuilder().setIsDateImplicit(true).build());
+
+    assertThat(retry.result().getVerdict().getRelease().getDecidedDate())
+        .isEqualTo(earlier.getDate());
+    advanceTime(200_000);
+    home.acknowledgeBlocks(0);
+    assertThat(home.store.countRows(KeySpace.NAMED_DECISION)).isZero();
   }
 
   @Test

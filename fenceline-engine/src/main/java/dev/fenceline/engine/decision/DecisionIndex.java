@@ -211,13 +211,13 @@ public final class DecisionIndex {
   public long resolveImplicitDate(
       DecisionKey decision, RowKey decisionId, ExecutionRules searchRules) {
     long date = decision.getDate();
-    long dateFloor = retention.getDateFloor();
+    long dateFloor = retention.getSearchFloor(rules);
     LongArrayList candidates;
     if (rules.retainsCommitsByLeaseEnd()) {
       candidates =
           datedRows.listCandidateDates(
               decision, Math.min(dateFloor, migration.getNextDate()), rules);
-      namedRows.addCandidateDates(decisionId, candidates);
+      namedRows.addCandidateDates(decisionId, dateFloor, candidates);
       candidates.sort(null);
     } else if (date < dateFloor) {
       return date;

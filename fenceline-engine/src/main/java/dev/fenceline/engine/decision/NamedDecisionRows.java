@@ -100,10 +100,9 @@ public final class NamedDecisionRows {
     }
   }
 
-  /** Adds each date on which the name may have an outcome that is not past retention. */
-  void addCandidateDates(RowKey decisionId, LongArrayList dates) {
+  /** Adds each date on which the name may have an outcome retained from {@code dateFloor} on. */
+  void addCandidateDates(RowKey decisionId, long dateFloor, LongArrayList dates) {
     NamedDecisionRow primary = cache.getRow(getPrimaryKey(decisionId));
-    long dateFloor = retention.getDateFloor();
     if (computeRetentionDate(primary) >= dateFloor) {
       dates.add(primary.getDate());
     }

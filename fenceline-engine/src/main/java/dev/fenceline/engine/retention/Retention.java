@@ -213,9 +213,10 @@ public final class Retention {
 
   public void resumePruning(long expectedPausedAtSequence, ExecutionRules rules) {
     if (pausedAtSequence != 0 && pausedAtSequence == expectedPausedAtSequence) {
-      if (contradictedTimeMs != 0 && rules.discardsContradictedMarks()) {
-        // These marks also cover the blocks before the backward jump, whose time was higher.
+      if (contradictedTimeMs != 0 && rules.retainsContradictedPeriod()) {
+        // The marks and dates since the backward jump may be far too low for what they cover.
         marks.clear();
+        unconfirmedStartMs = blockTimeMs;
       }
       acceptBlockTime();
       confirmTime(blockTimeMs);
@@ -225,6 +226,11 @@ public final class Retention {
   /** Returns the lowest date that the group accepts. */
   public long getDateFloor() {
     return computeDateFloor(getRetentionTimeMs());
+  }
+
+  /** Returns the lowest retention date that a search by name covers. */
+  public long getSearchFloor(ExecutionRules rules) {
+    return contradictedTimeMs != 0 && rules.retainsContradictedPeriod() ? 0 : getDateFloor();
   }
 
   /** Returns a date below which the group will never accept one again. */

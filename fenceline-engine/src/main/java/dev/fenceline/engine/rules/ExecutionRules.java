@@ -267,8 +267,8 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
-  /** A resumption of pruning discards the marks that a contradicted clock has stamped. */
-  public boolean discardsContradictedMarks() {
+  /** What a contradicted clock has dated is kept and found for a full period after a resumption. */
+  public boolean retainsContradictedPeriod() {
     return version.isAtLeast(V5);
   }
 
