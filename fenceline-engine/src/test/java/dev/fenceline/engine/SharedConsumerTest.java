@@ -9,6 +9,8 @@ import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.CommandReport;
 import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.CommandState;
@@ -201,6 +203,43 @@ final class SharedConsumerTest {
   }
 
   /** The successor was a member all along, so no join follows the finished cursor. */
+  @Test
+  void keepsACommandPendingThatWasQueuedBeyondTheRetention() {
+    cluster =
+        new TestCluster(
+            Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L, Setting.RETENTION_SECONDS, 60L), 1);
+    operator = new TestZoneMoves(cluster);
+    group = 1;
+    takeOver(1, createUnfiltered(1));
+    String crane = "T01/z1/crane";
+    Attempt blocker = cluster.createAttempt(new Effect.ExternalCommand(crane, "wait"));
+    var delayedVerdict = cluster.commitAttempt(blocker, cluster.reserveAttempt(1, blocker));
+    // The lease keeps the decision known.
+    long start = cluster.timeMs / 1000 + 86_400;
+    Attempt queued =
+        cluster.createAttempt(
+            new Effect.AcquireLease(crane, start, start + 1, "ship"),
+            new Effect.ExternalCommand(crane, "lift"));
+    cluster.finalizeVerdict(1, cluster.commitAttempt(queued, cluster.reserveAttempt(1, queued)));
+    for (int minute = 0; minute < 10; minute++) {
+      cluster.timeMs += 60_000;
+      getGroup().acknowledgeBlocks(SHARD);
+      getGroup().acknowledgeBlocks(1);
+    }
+    assertThat(getGroup().engine.getPrunedSequence()).isPositive();
+    cluster.finalizeVerdict(1, delayedVerdict);
+    // The backlog is applied in a later block.
+    getGroup().executeBlock(List.of());
+
+    var query =
+        Query.newBuilder().setAppliedEffects(queued.getDecision()).setAppliedResource(crane);
+    Answer answer = getGroup().readAnswer(query);
+    assertThat(answer.getAppliedEffects().getCommandReportsList())
+        .as("%s", answer)
+        .extracting(CommandReport::getState)
+        .containsExactly(CommandState.COMMAND_PENDING);
+  }
+
   @Test
   void restartsAnAbandonedStateWhoseCursorIsPruned() {
     cluster =

@@ -300,7 +300,7 @@ public final class LedgerClient implements AutoCloseable {
               answer ->
                   answer.getState() != CommandState.COMMAND_UNKNOWN
                       ? CompletableFuture.completedFuture(answer)
-                      : sendToShard(shard, group, request, ShardSelector.PROBE_TIMEOUT)
+                      : sendToShard(shard, group, request, ATTEMPT_TIMEOUT)
                           .thenApply(LedgerReply::getCommand)
                           .handle(
                               (other, failure) ->

@@ -128,6 +128,12 @@ public final class CommandReports {
   private Optional<CommandState> inferState(CommandReportOrBuilder command, long sequence) {
     SharedConsumers consumers = group.sharedConsumers;
     if (isExpired(command)) {
+      // A commit can wait behind a reservation for longer than the retention.
+      if (group.rules.awaitsCommandsQueuedBeyondRetention()
+          && sequence
+              > Math.max(group.retention.getPrunedSequence(), consumers.findPassedSequence())) {
+        return Optional.of(CommandState.COMMAND_PENDING);
+      }
       return consumers.listApplications().isEmpty()
           ? Optional.empty()
           : Optional.of(CommandState.COMMAND_EXPIRED);

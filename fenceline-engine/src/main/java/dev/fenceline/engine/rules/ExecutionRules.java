@@ -363,6 +363,11 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
+  /** Whether a command with an expired timestamp is pending until the executors pass its block. */
+  public boolean awaitsCommandsQueuedBeyondRetention() {
+    return version.isAtLeast(V5);
+  }
+
   /** Whether a command lookup finds its block in a copy that has only the versions. */
   public boolean locatesResourcesInVersionCopies() {
     return version.isAtLeast(V5);
