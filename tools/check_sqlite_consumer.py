@@ -191,7 +191,7 @@ def commit_and_await_command(name: str) -> dict[str, Any]:
 
 
 def check_takeover() -> None:
-    """Consumer 2 has acknowledged nothing, so its instances run every earlier command."""
+    """Consumer 2 has acknowledged nothing, but its instances skip what consumer 1 has."""
     shared_log = Path("shared-commands.jsonl")
     commands = {index: [*CONSUMER[:-2], str(index), f"shared-{index}.db"] for index in (1, 2)}
     with shared_log.open("a") as log, ExitStack() as stack:
@@ -200,7 +200,6 @@ def check_takeover() -> None:
             subprocess.check_call([*command, "init", "share-commands", "2"])
             processes[index] = stack.enter_context(subprocess.Popen([*command, "run"], stdout=log))
             stack.callback(processes[index].kill)
-        wait_until(lambda: shared_log.stat().st_size > 0)
         active_index = commit_and_await_command("before-takeover")["consumer"]
         processes[active_index].kill()
         report = commit_and_await_command("after-takeover")
@@ -208,6 +207,7 @@ def check_takeover() -> None:
     ids = [json.loads(line)["id"] for line in shared_log.read_text(encoding="utf-8").splitlines()]
     assert report["id"] in ids, report
     assert len(ids) == len(set(ids)), "a command ran twice"
+    assert len(ids) < len(read_executed_ids()), "the first start has repeated the earlier commands"
 
 
 def check_zone_moves() -> None:
