@@ -220,6 +220,13 @@ final class RecoveryScanner {
     }
   }
 
+  private boolean hasResumedSince(int group, int generation) {
+    return session.getLog().listRecoveries().stream()
+        .filter(recovery -> recovery.getStartGeneration() > generation)
+        .flatMap(recovery -> recovery.getRestoresList().stream())
+        .anyMatch(restore -> restore.getGroup() == group);
+  }
+
   private void addMovedCommits(RecoverySource source, ZoneMoveStatus status) {
     movedCommitRuns.addPage(status.getMoveId(), status.getRecordedCommits());
     CertifiedChain chain = sources.chains.get(status.getSource());
@@ -234,22 +241,24 @@ final class RecoveryScanner {
     }
   }
 
-  /** The zone's own decisions can have had parts that a restored group has lost. */
+  /** The pages have the outcomes of the zone's own decisions, also if the move is cancelled. */
   private void addMovedOutcomes(ZoneMoveStatus status) throws IOException {
-    if (session.getLog().findZoneSeal(status.getMoveId()) == null) {
+    // An acceptance of release 0.3.0 has dropped the outcomes in the pages of a cancelled move.
+    if (session.getLog().findZoneSeal(status.getMoveId()) == null
+        && hasResumedSince(status.getSource(), status.getMoveId())) {
       return;
     }
     for (ZoneDecision record :
         ZoneRecords.parseFrom(status.getImportedPage().getRecords()).getDecisionsList()) {
       if (record.hasOriginal()) {
         addRecordedOutcome(
-            record.getDecision(), record.getOriginal().getOutcome(), /* isInHome= */ true);
+            record.getDecision(), record.getOriginal().getOutcome(), /* isInHome= */ false);
       }
       if (record.hasCompensation()) {
         addRecordedOutcome(
             Restores.getCompensation(record.getDecision()),
             record.getCompensation().getOutcome(),
-            /* isInHome= */ true);
+            /* isInHome= */ false);
       }
     }
   }

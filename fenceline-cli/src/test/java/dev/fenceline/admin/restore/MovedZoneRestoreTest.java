@@ -180,6 +180,37 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
     assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isOne();
   }
 
+  @Test
+  void keepsAnOutcomeThatOnlyThePagesOfAnOpenMoveHave() throws IOException {
+    Planner.Run run = loseCopiedCommit();
+
+    assertKeepsWinner(run);
+    assertMissing(0, run);
+  }
+
+  @Test
+  void keepsNoVersionOfACancelledCopy() throws IOException {
+    loseCopiedCommit();
+
+    moveZone(0, 1);
+
+    assertThat(readResource(1, ZONE + "/account").getResource().getVersion()).isZero();
+    // The next move lists the zone's resources, and gives each at least version 1.
+    moveZone(1, 2);
+    assertThat(readResource(2, ZONE + "/account").getResource().getVersion()).isZero();
+  }
+
+  /** Restores the source of a move that has copied a commit, but is not sealed. */
+  private Planner.Run loseCopiedCommit() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLine(0));
+    access.isStepLost = ZoneMoveRequest::hasSealDigest;
+    assertThatIOException().isThrownBy(() -> moveZone(0, 1)).withMessage("timeout");
+    access.isStepLost = _ -> false;
+    restoreGroup(0, 1);
+    resumeGroups(List.of());
+    return run;
+  }
+
   /** Restores the target from before the move, and returns it as it was. */
   private EngineGroup losePages() throws IOException {
     planner.commitEffects(0, false, createLine(0));

@@ -339,6 +339,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V4);
   }
 
+  public boolean dropsVersionsOfClearedCopies() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean repairsMovedParts() {
     return version.isAtLeast(V5);
   }

@@ -23,6 +23,10 @@ public final class ResourceListing {
   private static final class Generation {
     final List<byte[]> unsortedNames = new ArrayList<>();
     final NavigableSet<byte[]> sortedNames = new TreeSet<>(Names.SCAN_ORDER);
+
+    /** The resources that have lost their version, which the store may still show. */
+    final NavigableSet<byte[]> removedNames = new TreeSet<>(Names.SCAN_ORDER);
+
     long flushSequence = Long.MAX_VALUE;
   }
 
@@ -41,6 +45,13 @@ public final class ResourceListing {
   /** Records a resource's first version. A listing sorts the name, so that a commit need not. */
   void addName(byte[] name) {
     generations.getLast().unsortedNames.add(name);
+  }
+
+  /** Records that a resource is back at version 0. */
+  void removeName(byte[] name) {
+    sortNames(Integer.MAX_VALUE);
+    generations.forEach(generation -> generation.sortedNames.remove(name));
+    generations.getLast().removedNames.add(name);
   }
 
   void onFlushed(long sequence) {
@@ -128,6 +139,12 @@ public final class ResourceListing {
         KeySpace.RESOURCE.createEndKey(),
         (key, value) ->
             KeySpace.parseRow(ResourceRow.parser(), value).getVersion() == 0
+                || isRemoved(KeySpace.getName(key))
                 || visitor.test(KeySpace.getName(key)));
+  }
+
+  /** A name that is added again is in a generation for at least as long as its removal. */
+  private boolean isRemoved(byte[] name) {
+    return generations.stream().anyMatch(generation -> generation.removedNames.contains(name));
   }
 }

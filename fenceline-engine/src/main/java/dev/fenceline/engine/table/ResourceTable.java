@@ -282,6 +282,16 @@ public final class ResourceTable {
     markDirty(resource);
   }
 
+  /** Returns a copy of a moved resource to the last version that this group has given. */
+  public void dropAdoptedVersions(Resource resource) {
+    if (resource.version != 0) {
+      adoptVersion(resource, 0);
+      if (resource.version == 0) {
+        listing.removeName(resource.name);
+      }
+    }
+  }
+
   public void voidOrigin(Resource resource, long origin) {
     historyRows.putRow(createVoidedKey(resource, origin), VOIDED_ROW);
   }

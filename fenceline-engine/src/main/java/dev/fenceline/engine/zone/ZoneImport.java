@@ -128,7 +128,7 @@ final class ZoneImport {
     record.getVoidedOriginsList().forEach(origin -> state.resources.voidOrigin(resource, origin));
   }
 
-  /** Keeps each resource's version and history, which its readers still need. */
+  /** Keeps the versions that this group has given, and their history, which readers still need. */
   private final class Deletion extends ZoneWalk {
     Deletion(ZoneCursor cursor) {
       super(
@@ -171,6 +171,10 @@ final class ZoneImport {
         addCost(1);
       }
       cursor.clearLeaseTime();
+      // A restore of the source can lose a resource that a cancelled move has copied.
+      if (move.target() == state.group && state.rules.dropsVersionsOfClearedCopies()) {
+        state.resources.dropAdoptedVersions(resource);
+      }
     }
 
     @Override
