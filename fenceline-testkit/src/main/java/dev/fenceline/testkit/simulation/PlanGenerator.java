@@ -83,8 +83,11 @@ final class PlanGenerator {
     if (sampler.drawPercent(10)) {
       settings.put(Setting.RESERVATION_QUOTA_BYTES, 4_096L);
     }
-    if (profile != SwarmProfile.RESTORE && sampler.drawPercent(20)) {
-      settings.put(Setting.RETENTION_SECONDS, (long) sampler.selectOne(2, 4));
+    if (sampler.drawPercent(20)) {
+      // A restore and the checks after it take several seconds.
+      settings.put(
+          Setting.RETENTION_SECONDS,
+          (long) sampler.selectOne(2, 4) * (profile == SwarmProfile.RESTORE ? 3 : 1));
       settings.put(Setting.DATE_GRANULARITY_SECONDS, 1L);
       settings.put(Setting.MAX_ATTEMPT_LIFETIME_MS, 3_000L);
     }

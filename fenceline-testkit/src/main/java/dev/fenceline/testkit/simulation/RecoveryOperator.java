@@ -2,6 +2,7 @@ package dev.fenceline.testkit.simulation;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.admin.receipt.CertificateSource;
+import dev.fenceline.admin.restore.LateOutcomes;
 import dev.fenceline.admin.restore.LateRepairs;
 import dev.fenceline.admin.restore.PartStatus;
 import dev.fenceline.admin.restore.RecoveryAccess;
@@ -13,7 +14,14 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import dev.fenceline.testkit.simulation.invariant.Violations;
@@ -25,17 +33,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the production audit, acceptance and repair, each time with other files. */
 final class RecoveryOperator {
   private static final int MAX_FAILURE_COUNT = 3;
 
   private interface Command {
-    List<PartStatus> run(RecoveryAccess access, CertificateSource files) throws IOException;
+    /** Returns null if the operator must run it again. */
+    @Nullable List<PartStatus> run(RecoveryAccess access, CertificateSource files)
+        throws IOException;
   }
 
   private final SimulatedCluster cluster;
@@ -49,6 +61,18 @@ final class RecoveryOperator {
   private final List<SimulatedRecord> records = new ArrayList<>();
 
   private int failureCount;
+
+  /** The decisions from before the first plan, whose acceptance finalizes any upgrade. */
+  private @Nullable List<DecisionKey> earlyDecisions;
+
+  /** A command has died since the last import of late certificates, and may have begun one. */
+  private boolean hasKilledCommand;
+
+  /** No shard has ever recorded anything. */
+  private boolean lacksShard;
+
+  private boolean needsAllFiles;
+  private int interruptedMoveId;
 
   RecoveryOperator(
       SimulatedCluster cluster,
@@ -89,6 +113,18 @@ final class RecoveryOperator {
     records.clear();
   }
 
+  /** Turns the consumer into an application without a group. */
+  void removeConsumer() {
+    Principal consumer = cluster.getConsumer().getPrincipal();
+    var application =
+        new ClusterConfig.Member(
+            cluster.getConfig().getPublicKey(consumer), "", 0, 0, Set.of(), List.of());
+    membership.submitChange(
+        MembershipChanges.createMemberChange(cluster.getConfig(), consumer, application));
+    loseExternalService();
+    lacksShard = true;
+  }
+
   boolean hasExternalService() {
     return !records.isEmpty();
   }
@@ -97,6 +133,7 @@ final class RecoveryOperator {
     runCommand(
         "audits",
         Integer.MAX_VALUE,
+        workload.drawFiles(),
         (access, files) -> {
           new RestoreAcceptance(access, directory, files).previewRecovery();
           return List.of();
@@ -105,9 +142,15 @@ final class RecoveryOperator {
 
   /** Returns whether the command has finished. */
   boolean acceptRestores(Path directory, Set<Integer> groups) {
+    // Recorded votes of version 3 may be given up only if no planner has the certificate.
+    RestoreWorkload.SavedFiles savedFiles =
+        needsAllFiles ? workload.listFiles() : workload.drawFiles();
+    boolean hasAllFiles = needsAllFiles;
+    needsAllFiles = false;
     return runCommand(
         "acceptances",
-        drawStepLimit(35 * cluster.getPlan().groupCount()),
+        drawStepLimit(50 * cluster.getPlan().groupCount()),
+        savedFiles,
         (access, files) -> {
           RecoveryReport report =
               new RestoreAcceptance(access, directory, files).acceptRestores(Set.of(), Set.of());
@@ -116,6 +159,15 @@ final class RecoveryOperator {
                   .map(Waiver::id)
                   .filter(this::isLossExpected)
                   .collect(Collectors.toSet());
+          if (!hasAllFiles && waiverIds.stream().anyMatch(id -> id.contains(":votes-"))) {
+            needsAllFiles = true;
+            return null;
+          }
+          if (waiverIds.stream().anyMatch(id -> id.contains(":move-"))) {
+            oracle.observeMoveWaiver();
+          }
+          waiverIds.forEach(
+              id -> countEvent.accept("waiver." + id.replaceAll("^\\d+:|-[0-9a-f]+$", "")));
           if (!waiverIds.isEmpty()) {
             report =
                 new RestoreAcceptance(access, directory, files).acceptRestores(waiverIds, Set.of());
@@ -138,9 +190,56 @@ final class RecoveryOperator {
   }
 
   private boolean isLossExpected(String waiverId) {
-    return waiverId.contains(":votes-")
-        ? cluster.getPlan().initialVersion() == ProtocolVersion.V3
-        : !hasExternalService();
+    if (waiverId.contains(":votes-")) {
+      return cluster.getPlan().initialVersion() == ProtocolVersion.V3
+          && Objects.requireNonNullElseGet(earlyDecisions, workload::listDecisions).stream()
+              .flatMap(decision -> Stream.of(decision, Restores.getCompensation(decision)))
+              .anyMatch(
+                  decision ->
+                      waiverId.endsWith("%016x".formatted(Restores.computeFingerprint(decision))));
+    }
+    if (waiverId.contains(":group-")) {
+      return cluster.getPlan().settings().containsKey(Setting.RETENTION_SECONDS);
+    }
+    // A move without a shard lacks its names only if it has not ended by itself.
+    return lacksShard ? waiverId.endsWith(":move-" + interruptedMoveId) : !hasExternalService();
+  }
+
+  /** Must precede each restart of a group. */
+  void noteOpenMove() {
+    ZoneMove open = cluster.getMembership().getConfig().log().findOpenZoneMove();
+    interruptedMoveId = open == null ? interruptedMoveId : open.id();
+  }
+
+  /** Passes certificates to a repeated acceptance, and returns whether the command has finished. */
+  boolean importLateCertificates(Path directory) {
+    RestoreWorkload.SavedFiles savedFiles =
+        hasKilledCommand ? workload.listFiles() : workload.drawFiles();
+    boolean hasFinished =
+        runCommand(
+            "late_imports",
+            drawStepLimit(20),
+            savedFiles,
+            (access, files) -> {
+              LateOutcomes late =
+                  new RestoreAcceptance(access, directory, files).importLateCertificates();
+              for (Certificate certificate : savedFiles.certificates) {
+                Verdict verdict =
+                    VoteCertificates.parseAnyFormat(certificate).result().getVerdict();
+                if (late.listRefusals().stream()
+                    .noneMatch(
+                        refusal -> refusal.dropped().getDecision().equals(verdict.getDecision()))) {
+                  oracle.observeLateCertificate(certificate);
+                }
+              }
+              return late.listMissingParts();
+            });
+    hasKilledCommand = !hasFinished;
+    return hasFinished;
+  }
+
+  boolean hasKilledCommand() {
+    return hasKilledCommand;
   }
 
   /** Returns whether the command has finished. */
@@ -148,6 +247,7 @@ final class RecoveryOperator {
     return runCommand(
         "repair_commands",
         drawStepLimit(10),
+        workload.drawFiles(),
         (access, files) -> LateRepairs.repairParts(access, directory, files, _ -> true));
   }
 
@@ -155,8 +255,8 @@ final class RecoveryOperator {
     return sampler.drawPercent(50) ? sampler.drawIndex(bound) : Integer.MAX_VALUE;
   }
 
-  private boolean runCommand(String name, int stepLimit, Command command) {
-    RestoreWorkload.SavedFiles files = workload.drawFiles();
+  private boolean runCommand(
+      String name, int stepLimit, RestoreWorkload.SavedFiles files, Command command) {
     cluster
         .getTrace()
         .recordEvent(
@@ -165,7 +265,11 @@ final class RecoveryOperator {
       var access =
           new SimulatedRecoveryAccess(
               cluster, membership, records, stepLimit, () -> reportSources(files));
-      for (PartStatus part : command.run(access, files)) {
+      List<PartStatus> parts = command.run(access, files);
+      if (parts == null) {
+        return false;
+      }
+      for (PartStatus part : parts) {
         cluster.getTrace().recordEvent(part::formatLine);
         oracle.observeNamedPart(
             part.missing().getDecision(), part.group(), part.state() == PartStatus.State.REPAIRED);
@@ -175,6 +279,7 @@ final class RecoveryOperator {
       return true;
     } catch (SimulatedRecoveryAccess.KilledError _) {
       countEvent.accept("killed_commands");
+      hasKilledCommand = true;
     } catch (IOException exception) {
       cluster.getTrace().recordEvent(() -> "COMMAND fails: " + exception.getMessage());
       countEvent.accept("failed_commands");
@@ -187,6 +292,7 @@ final class RecoveryOperator {
   }
 
   private void reportSources(RestoreWorkload.SavedFiles files) {
+    earlyDecisions = Objects.requireNonNullElseGet(earlyDecisions, workload::listDecisions);
     Map<Certificate, Verdict> verdicts = new LinkedHashMap<>();
     var verifier =
         new CertificateVerifier(cluster.getMembership(), cluster.createKeyring(Principal.OPERATOR))

@@ -1,14 +1,17 @@
 package dev.fenceline.testkit.simulation;
 
+import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
+import dev.fenceline.testkit.simulation.invariant.Violations;
 import dev.fenceline.testkit.simulation.world.SimulatedNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -111,10 +114,18 @@ final class RestoreSimulation {
   }
 
   private void runRounds(Path directory) {
-    declareLedgerShard(cluster, membership);
+    boolean lacksShard = zones != null && executors == null && sampler.drawPercent(25);
+    if (lacksShard) {
+      operator.removeConsumer();
+      countEvent("clusters_without_a_shard");
+    } else {
+      declareLedgerShard(cluster, membership);
+    }
     backups.forEach(SimulatedBackups::createBackup);
     boolean hasRestored = false;
-    for (int remaining = sampler.selectOne(1, 2, 2, 3); remaining > 0; remaining--) {
+    for (int remaining = lacksShard ? 1 : sampler.selectOne(1, 2, 2, 3);
+        remaining > 0;
+        remaining--) {
       if (sampler.drawPercent(15)) {
         replaceKey();
       }
@@ -148,12 +159,30 @@ final class RestoreSimulation {
     }
     repairParts(directory);
     checkSettledState();
+    checkProgress();
     if (zones != null && operator.hasExternalService()) {
       checkResources();
     }
     if (executors != null) {
       executors.checkFinalState();
     }
+  }
+
+  private void checkProgress() {
+    cluster.runUntil(
+        Simulation.PROGRESS_TIMEOUT, "coordinator 0 runs", cluster.getCoordinator(0)::isRunning);
+    long deadlineNanos = cluster.getQueue().getNowNanos() + Simulation.PROGRESS_TIMEOUT.toNanos();
+    CompletableFuture<Outcome> commit;
+    do {
+      if (cluster.getQueue().getNowNanos() >= deadlineNanos) {
+        cluster.reportViolation(
+            Violations.Invariant.PROGRESS, "no decision commits after the restores");
+      }
+      commit = workload.commitInEveryZone();
+      cluster.runUntil(Simulation.PROGRESS_TIMEOUT, "the last commit ends", commit::isDone);
+      cluster.runFor(Duration.ofMillis(100));
+    } while (commit.isCompletedExceptionally() || !(commit.join() instanceof Outcome.Committed));
+    checkSettledState();
   }
 
   /** The pages of a move are no effects, so only reads show a state that they have got wrong. */
@@ -287,6 +316,9 @@ final class RestoreSimulation {
         restored.addAll(restartGroups());
       }
     }
+    if (operator.hasKilledCommand() || sampler.drawPercent(30)) {
+      repeatUnderLoad(() -> operator.importLateCertificates(directory));
+    }
     if (sampler.drawPercent(40)) {
       repairParts(directory);
     }
@@ -307,6 +339,7 @@ final class RestoreSimulation {
 
   private List<Integer> restartGroups() {
     List<Integer> victims = drawVictims();
+    operator.noteOpenMove();
     for (int group : victims) {
       countEvent(
           backups.get(group).restartGroup() ? "restarts_from_survivors" : "restarts_with_loss");
@@ -319,9 +352,13 @@ final class RestoreSimulation {
   }
 
   private void repairParts(Path directory) {
+    repeatUnderLoad(() -> operator.repairParts(directory));
+  }
+
+  private void repeatUnderLoad(BooleanSupplier command) {
     boolean hasFinished;
     do {
-      hasFinished = runUnderLoad(() -> operator.repairParts(directory));
+      hasFinished = runUnderLoad(command);
     } while (!hasFinished);
   }
 
@@ -342,6 +379,10 @@ final class RestoreSimulation {
     // A replica's status omits the reservations that a block without a commit proof has ended.
     cluster.runFor(Duration.ofSeconds(2));
     cluster.runUntilClear(Simulation.PROGRESS_TIMEOUT, this::findUnsettledNode);
+    Long retentionSeconds = cluster.getPlan().settings().get(Setting.RETENTION_SECONDS);
+    if (retentionSeconds != null) {
+      oracle.setRetainedDate(cluster.getTrueTimeMillis() / 1000 - retentionSeconds);
+    }
     oracle.checkSettledState(operator.hasExternalService());
   }
 
@@ -369,6 +410,8 @@ final class RestoreSimulation {
   Map<String, Long> countEvents() {
     counts.put("profile.restore", 1L);
     counts.put("restore.pinned_outcomes", (long) oracle.getPinnedOutcomeCount());
+    counts.put(
+        "restore.pruned_checkpoints", (long) cluster.getMonitor().getPrunedCheckpointCount());
     counts.put("events", cluster.getQueue().getExecutedCount());
     counts.put("simulated_ms", cluster.getQueue().getNowNanos() / 1_000_000);
     return counts;

@@ -108,6 +108,32 @@ final class RestoreWorkload {
     return new SavedFiles(drawSubset(certificates), drawSubset(savedBranches));
   }
 
+  SavedFiles listFiles() {
+    return new SavedFiles(List.copyOf(certificates), List.copyOf(savedBranches));
+  }
+
+  List<DecisionKey> listDecisions() {
+    return submissions.stream().map(submission -> submission.id().toKey()).toList();
+  }
+
+  /** Commits a new decision with an effect in every zone. */
+  CompletableFuture<Outcome> commitInEveryZone() {
+    FencelineClient client = cluster.getCoordinator(0).getClient();
+    DecisionId id = client.createDecisionId(drawZone(), "last-" + effectCount);
+    List<Effect> effects =
+        IntStream.range(0, cluster.getPlan().groupCount())
+            .<Effect>mapToObj(
+                group ->
+                    new Effect.PostLedgerLine(
+                        ClusterPlan.getZone(group) + "/account-0",
+                        ++effectCount,
+                        Effect.PostLedgerLine.NO_MINIMUM,
+                        ""))
+            .toList();
+    saveBranch(id.toKey(), effects);
+    return client.commit(id, List.of(new Branch(effects)));
+  }
+
   private <T> List<T> drawSubset(List<T> items) {
     int percent = sampler.selectOne(0, 50, 100, 100);
     return items.stream().filter(_ -> sampler.drawPercent(percent)).toList();
@@ -166,6 +192,7 @@ final class RestoreWorkload {
             () -> "OUTCOME " + outcome.getClass().getSimpleName() + " of " + outcome.decision());
     if (outcome instanceof Outcome.Certified certified) {
       certificates.add(certified.certificate());
+      oracle.observeCertificate(certified.certificate());
       countEvent.accept(
           outcome.decision().isCompensation()
               ? "compensations"

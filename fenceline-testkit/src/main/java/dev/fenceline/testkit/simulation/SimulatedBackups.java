@@ -80,7 +80,7 @@ final class SimulatedBackups {
     }
     Backup backup = choice.input().backup();
     oracle.observeRestore(group, restartEpoch, backup.chain(), keptSequence);
-    cluster.getMonitor().forgetCheckpoints(group);
+    cluster.getMonitor().startHistory(group);
     boolean isEmpty = backup.checkpointSequence() > keptSequence;
     List<LogRecord> records =
         backup.records().stream()

@@ -21,12 +21,16 @@ import dev.fenceline.protocol.wire.ZonePage;
 import dev.fenceline.protocol.wire.ZoneRecords;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The outcomes and the applied effects in one history of each group. */
 final class ChainContents {
@@ -41,6 +45,15 @@ final class ChainContents {
       return kind + " with commit_timestamp=" + commitTimestamp;
     }
   }
+
+  /** The effects of one commit on one resource. */
+  record AppliedVersion(DecisionKey decision, long commitTimestamp, List<Effect> effects) {}
+
+  /** By resource and version. */
+  final Map<String, SortedMap<Long, AppliedVersion>> versions = new TreeMap<>();
+
+  /** By effect id. */
+  final Map<String, Long> commitTimestamps = new HashMap<>();
 
   /** The outcomes that the homes have recorded. */
   final Map<DecisionKey, OutcomeId> verdicts = new LinkedHashMap<>();
@@ -130,6 +143,14 @@ final class ChainContents {
           .computeIfAbsent(delivered.effect().resource(), _ -> new ArrayList<>())
           .add(delivered);
       String id = formatEffectId(delivered.effect(), decision.getIsCompensation());
+      commitTimestamps.put(id, applied.getCommitTimestamp());
+      versions
+          .computeIfAbsent(delivered.effect().resource(), _ -> new TreeMap<>())
+          .computeIfAbsent(
+              delivered.version(),
+              _ -> new AppliedVersion(decision, applied.getCommitTimestamp(), new ArrayList<>()))
+          .effects()
+          .add(delivered.effect());
       violations.check(
           effectIds.add(id), Invariant.AT_MOST_ONCE, "%s applied %s again", decision, id);
       // After a zone move, the effect can be in another chain than its reversal.
@@ -156,5 +177,49 @@ final class ChainContents {
         decision,
         first,
         outcome);
+  }
+
+  /** Returns, by effect id, those of the effects on the selected resources. */
+  Map<String, Long> collectCommitTimestamps(Predicate<String> isSelected) {
+    Map<String, Long> timestamps = new HashMap<>();
+    versions.forEach(
+        (resource, applied) -> {
+          for (AppliedVersion version :
+              isSelected.test(resource) ? applied.values() : List.<AppliedVersion>of()) {
+            version
+                .effects()
+                .forEach(
+                    effect ->
+                        timestamps.put(
+                            formatEffectId(effect, version.decision().getIsCompensation()),
+                            version.commitTimestamp()));
+          }
+        });
+    return timestamps;
+  }
+
+  /** Replays the versions of {@code resource}, which must be consecutive, ordered and feasible. */
+  void checkVersions(String resource) {
+    ResourceHistory.Version latest = new ResourceHistory().getLatest();
+    for (Map.Entry<Long, AppliedVersion> entry :
+        Objects.requireNonNull(versions.get(resource)).entrySet()) {
+      AppliedVersion applied = entry.getValue();
+      ResourceHistory.Version next =
+          latest.applyEffects(applied.decision(), applied.commitTimestamp(), 0, applied.effects());
+      if (next == null
+          || next.number() != entry.getKey()
+          || next.commitTimestamp() < latest.commitTimestamp()) {
+        violations.check(
+            false,
+            Invariant.COMMIT_ORDER,
+            "version=%d of %s is %s, which cannot follow %s",
+            entry.getKey(),
+            resource,
+            applied,
+            latest);
+        return;
+      }
+      latest = next;
+    }
   }
 }

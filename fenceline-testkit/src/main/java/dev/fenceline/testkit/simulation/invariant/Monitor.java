@@ -61,7 +61,7 @@ public final class Monitor {
     return violations;
   }
 
-  /** Replaces the checks of votes and results, which assume that no committed block is lost. */
+  /** Replaces the checks of results, which assume that no committed block is lost. */
   public void setRestoreOracle(RestoreOracle oracle) {
     restoreOracle = oracle;
   }
@@ -71,7 +71,8 @@ public final class Monitor {
   }
 
   /** A restored group uses its sequences again. */
-  public void forgetCheckpoints(int group) {
+  public void startHistory(int group) {
+    votes.startHistory(group);
     checkpointRows.keySet().removeIf(checkpoint -> checkpoint.group() == group);
   }
 
@@ -93,7 +94,7 @@ public final class Monitor {
 
   public SimulatedNetwork.FrameFilter getFrameObserver() {
     return (sender, receiver, frame) -> {
-      if (restoreOracle == null && frame.hasConsensus() && sender.isReplicaOf(receiver.group())) {
+      if (frame.hasConsensus() && sender.isReplicaOf(receiver.group())) {
         votes.observeMessage(sender, frame.getConsensus());
       }
       return requests.acceptFrame(sender, receiver, frame);
@@ -146,9 +147,7 @@ public final class Monitor {
 
   public void observeStatement(SignatureRegistry.Statement statement) {
     try {
-      if (restoreOracle == null) {
-        votes.observeStatement(statement);
-      }
+      votes.observeStatement(statement);
     } catch (InvalidProtocolBufferException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -160,10 +159,10 @@ public final class Monitor {
       Receipt receipt = Receipt.parseFrom(block.getReceipt());
       if (restoreOracle != null) {
         restoreOracle.observeBlock(replica, receipt, block);
-        return receipt;
+      } else {
+        state.observeBlock(replica, receipt, block);
+        reasons.observeBlock(receipt, block);
       }
-      state.observeBlock(replica, receipt, block);
-      reasons.observeBlock(receipt, block);
       votes.observeCertifiableReceipt(replica.group(), receipt.getSequence(), block.getReceipt());
       return receipt;
     } catch (InvalidProtocolBufferException exception) {

@@ -5,9 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.DeliveredBranch;
 import dev.fenceline.client.delivery.DeliveredEffect;
+import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -16,6 +19,7 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import dev.fenceline.testkit.simulation.invariant.ChainContents.OutcomeId;
 import dev.fenceline.testkit.simulation.invariant.Violations.Invariant;
 import java.io.UncheckedIOException;
@@ -28,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -70,6 +75,18 @@ public final class RestoreOracle {
 
   private final Set<String> deliveredEffectIds = new LinkedHashSet<>();
 
+  /** By move id, the commit timestamp of each effect that the zone had at the seal. */
+  private final Map<Integer, Map<String, Long>> sealedEffects = new HashMap<>();
+
+  /** Every certified outcome that a planner has got. */
+  private final Map<Certificate, Verdict> certificates = new LinkedHashMap<>();
+
+  /** The operator has accepted that effects which a move has copied can apply again. */
+  private boolean isMoveWaived;
+
+  /** A group may have pruned the decisions with a lower date. */
+  private long retainedDate;
+
   public RestoreOracle(Membership membership, Violations violations) {
     this.membership = membership;
     this.violations = violations;
@@ -98,6 +115,7 @@ public final class RestoreOracle {
     }
     if (index == chain.size()) {
       chain.add(block);
+      observeSeals(receipt, block);
     }
     violations.check(
         index < chain.size() && chain.get(index).equals(block),
@@ -105,6 +123,58 @@ public final class RestoreOracle {
         "%s committed another block at sequence=%d",
         replica,
         receipt.getSequence());
+  }
+
+  private void observeSeals(Receipt receipt, BlockResults block) {
+    ShardMap shardMap = membership.getConfig().getShardMap();
+    for (ByteString result : block.getResultsList()) {
+      ZoneMoveStatus status = StreamBlock.parseResult(result).getZoneMove();
+      for (ZoneMove move : shardMap.moves()) {
+        if (move.id() == status.getMoveId()
+            && move.source() == receipt.getGroup()
+            && status.getSeal().getEpoch() == receipt.getEpoch()
+            && status.getSeal().getSequence() == receipt.getSequence()) {
+          sealedEffects.put(
+              move.id(),
+              readContents(List.of(chains.get(move.source())))
+                  .collectCommitTimestamps(resource -> shardMap.isMovedBy(resource, move)));
+        }
+      }
+    }
+  }
+
+  /** Returns the commit timestamp of each effect that a completed move has copied, by its id. */
+  private Map<String, Long> collectCopiedEffects() {
+    Map<String, Long> copied = new TreeMap<>();
+    sealedEffects.forEach(
+        (moveId, effects) -> {
+          if (membership.getConfig().log().findZoneSeal(moveId) != null) {
+            copied.putAll(effects);
+          }
+        });
+    return copied;
+  }
+
+  public void observeCertificate(Certificate certificate) {
+    certificates.put(
+        certificate, VoteCertificates.parseAnyFormat(certificate).result().getVerdict());
+  }
+
+  public void observeMoveWaiver() {
+    isMoveWaived = true;
+  }
+
+  /**
+   * Exempts the decisions with a date below {@code date} from the checks of outcomes and losses.
+   */
+  public void setRetainedDate(long date) {
+    retainedDate = date;
+  }
+
+  /** Takes a certificate that a finished command has neither refused nor found to be pruned. */
+  public void observeLateCertificate(Certificate certificate) {
+    Verdict verdict = Objects.requireNonNull(certificates.get(certificate));
+    addKnownOutcome(verdict.getDecision(), OutcomeId.fromOutcome(verdict.getOutcome()));
   }
 
   /**
@@ -137,8 +207,7 @@ public final class RestoreOracle {
         .forEach(source -> source.forEach(this::addKnownOutcome));
     files.forEach(
         (certificate, verdict) -> {
-          if (VoteCertificates.splitCertificate(certificate).stream()
-              .noneMatch(part -> isDropped(part.getProof().getReceipts(0)))) {
+          if (!isDropped(certificate)) {
             addKnownOutcome(verdict.getDecision(), OutcomeId.fromOutcome(verdict.getOutcome()));
           }
         });
@@ -194,6 +263,11 @@ public final class RestoreOracle {
         outcome);
   }
 
+  private boolean isDropped(Certificate certificate) {
+    return VoteCertificates.splitCertificate(certificate).stream()
+        .anyMatch(part -> isDropped(part.getProof().getReceipts(0)));
+  }
+
   private boolean isDropped(ByteString bytes) {
     Receipt receipt = parseReceipt(bytes);
     return cuts.stream()
@@ -232,7 +306,24 @@ public final class RestoreOracle {
 
   private ChainContents checkSafety() {
     ChainContents contents = readContents(chains);
-    contents.movedReversals.forEach(reversal -> checkMovedReversal(contents, reversal));
+    Map<String, Long> copiedEffects = collectCopiedEffects();
+    contents.movedReversals.forEach(
+        reversal -> checkMovedReversal(contents, copiedEffects, reversal));
+    copiedEffects.forEach(
+        (id, timestamp) ->
+            violations.check(
+                isMoveWaived
+                    || timestamp.equals(contents.commitTimestamps.getOrDefault(id, timestamp)),
+                Invariant.AT_MOST_ONCE,
+                "%s is applied again after a move has copied it",
+                id));
+    // The chains lack the versions that only a move's pages have kept.
+    contents.versions.keySet().stream()
+        .filter(
+            resource ->
+                membership.getConfig().getShardMap().listMoves(resource).stream()
+                    .noneMatch(move -> restoredGroups.contains(move.source())))
+        .forEach(contents::checkVersions);
     knownOutcomes.forEach(
         (decision, known) ->
             checkOutcome(decision, known, contents.outcomes.getOrDefault(decision, known)));
@@ -251,13 +342,25 @@ public final class RestoreOracle {
                 source.forEach(
                     (decision, known) ->
                         checkOutcome(decision, known, contents.verdicts.get(decision))));
+    certificates.forEach(
+        (certificate, verdict) -> {
+          if (!isDropped(certificate)) {
+            checkOutcome(
+                verdict.getDecision(),
+                OutcomeId.fromOutcome(verdict.getOutcome()),
+                contents.verdicts.get(verdict.getDecision()));
+          }
+        });
+    Set<String> appliedIds = new HashSet<>(contents.effectIds);
+    appliedIds.addAll(collectCopiedEffects().keySet());
     contents.verdicts.forEach(
         (decision, outcome) ->
             partsByBranchId
                 .getOrDefault(outcome.branchId(), Map.of())
                 .forEach(
                     (group, part) ->
-                        part.forEach(effect -> checkEffect(contents, decision, group, effect))));
+                        part.forEach(
+                            effect -> checkEffect(contents, appliedIds, decision, group, effect))));
     if (hasConsumer) {
       Stream.concat(contents.effectIds.stream(), deliveredEffectIds.stream())
           .forEach(
@@ -308,13 +411,11 @@ public final class RestoreOracle {
     violations.throwFirst();
   }
 
-  /** Only a restore of a move's source can separate a reversal from its effect. */
-  private void checkMovedReversal(ChainContents contents, Effect reversal) {
+  private void checkMovedReversal(
+      ChainContents contents, Map<String, Long> copiedEffects, Effect reversal) {
     String id = ChainContents.formatEffectId(reversal, /* isReversal= */ false);
     violations.check(
-        contents.effectIds.contains(id)
-            || membership.getConfig().getShardMap().listMoves(reversal.resource()).stream()
-                .anyMatch(move -> restoredGroups.contains(move.source())),
+        contents.effectIds.contains(id) || copiedEffects.containsKey(id),
         Invariant.ATOMICITY,
         "a compensation reversed %s, which is not applied",
         id);
@@ -322,7 +423,7 @@ public final class RestoreOracle {
 
   private void checkOutcome(DecisionKey decision, OutcomeId known, @Nullable OutcomeId actual) {
     violations.check(
-        known.equals(actual),
+        known.equals(actual) || (actual == null && decision.getDate() < retainedDate),
         Invariant.KNOWN_OUTCOME,
         "a source has %s as %s, but it is %s",
         decision,
@@ -330,11 +431,19 @@ public final class RestoreOracle {
         actual == null ? "undecided" : actual);
   }
 
-  private void checkEffect(ChainContents contents, DecisionKey decision, int group, Effect effect) {
+  private void checkEffect(
+      ChainContents contents,
+      Set<String> appliedIds,
+      DecisionKey decision,
+      int group,
+      Effect effect) {
+    if (decision.getDate() < retainedDate) {
+      return;
+    }
     String id = ChainContents.formatEffectId(effect, /* isReversal= */ false);
     // Neither a repair nor a compensation has commands.
     boolean isCommand = effect instanceof Effect.ExternalCommand;
-    if (!contents.effectIds.contains(id)) {
+    if (!appliedIds.contains(id)) {
       Boolean isRepaired = namedParts.get(new PartId(decision, group));
       violations.check(
           isRepaired != null && (isCommand || !isRepaired),
@@ -349,7 +458,7 @@ public final class RestoreOracle {
     OutcomeId outcome = contents.verdicts.get(compensation);
     if (!isCommand && outcome != null && outcome.kind() == OutcomeKind.COMMITTED) {
       violations.check(
-          contents.effectIds.contains(ChainContents.formatEffectId(effect, /* isReversal= */ true))
+          appliedIds.contains(ChainContents.formatEffectId(effect, /* isReversal= */ true))
               || membership.getConfig().getShardMap().listOwners(effect.resource()).stream()
                   .anyMatch(owner -> namedParts.containsKey(new PartId(compensation, owner))),
           Invariant.NAMED_LOSS,

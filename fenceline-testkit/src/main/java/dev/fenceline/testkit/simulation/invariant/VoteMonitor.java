@@ -96,6 +96,18 @@ public final class VoteMonitor {
         .ifPresent(slot -> signer.forgottenSlot = slot);
   }
 
+  /** Forgets the blocks of a restored group. No replica may return to an earlier epoch. */
+  void startHistory(int group) {
+    receipts.values().removeIf(receipt -> receipt.position().group() == group);
+    certifiableReceipts.keySet().removeIf(position -> position.group() == group);
+    signers.forEach(
+        (replica, signer) -> {
+          if (replica.isReplicaOf(group)) {
+            signer.commitVotes.clear();
+          }
+        });
+  }
+
   /**
    * Returns whether a replica whose disk was rolled back no longer counts as faulty once it has
    * committed {@code receipt}. A signature that contradicts a forgotten vote stays usable forever.
