@@ -46,6 +46,11 @@ final class PlanExecution {
       session.runSteps(
           getHead(group),
           group.getOutcomesList().stream().map(outcome -> createPin(group, outcome)).toList());
+      session.runSteps(
+          getHead(group),
+          group.getLostOutcomesList().stream()
+              .map(decision -> RestoreRequest.newBuilder().setMarkLostOutcome(decision))
+              .toList());
     }
     for (GroupPlan group : groups) {
       // A mark keeps a reservation from committing its part.

@@ -72,6 +72,11 @@ final class RecoveryPlanner {
         .forEach(
             saved -> plan.addDroppedOutcomesBuilder().setDecision(decision.key).setOutcome(saved));
     if (outcome == null) {
+      if (decision.mayHaveUnknownWinner
+          && !decision.homeState.getIsPruned()
+          && scan.suspendedGroups().containsKey(decision.homeGroup)) {
+        getGroup(decision.homeGroup).addLostOutcomes(decision.key);
+      }
       return;
     }
     if (decision.hasLostVote) {

@@ -301,8 +301,11 @@ final class RecoveryScanner {
     addRecordedOutcome(missing.getDecision(), missing.getOutcome(), /* isInHome= */ false);
   }
 
-  /** Takes the missing parts and the released reservations of an earlier plan. */
+  /**
+   * Takes the lost outcomes, the missing parts and the released reservations of an earlier plan.
+   */
   private void addEarlierParts(GroupPlan plan) {
+    plan.getLostOutcomesList().forEach(key -> getDecision(key).mayHaveUnknownWinner = true);
     for (MissingPart missing : plan.getMissingPartsList()) {
       addMissingPart(plan.getGroup(), missing);
       ScannedDecision decision = decisions.get(missing.getDecision());

@@ -94,6 +94,9 @@ final class ScannedDecision {
   /** See {@code Verdict.is_late}. */
   boolean isLate;
 
+  /** Recorded votes may have committed the decision, and name no winner. */
+  boolean mayHaveUnknownWinner;
+
   DecisionState homeState = DecisionState.getDefaultInstance();
 
   /** The state of the decision's compensation in the home. */

@@ -40,7 +40,10 @@ final class UndeclaredAttempts {
   void reportUnknownOutcomes(RecoveryScan scan, RecoveryReport report) {
     for (DecisionKey key : votedDecisions) {
       ScannedDecision decision = Objects.requireNonNull(scan.decisions().get(key));
-      if (ProvenOutcomes.findOutcome(scan, decision) == null && !decision.homeState.getIsPruned()) {
+      if (!decision.mayHaveUnknownWinner
+          && ProvenOutcomes.findOutcome(scan, decision) == null
+          && !decision.homeState.getIsPruned()) {
+        decision.mayHaveUnknownWinner = true;
         report.addIncomplete(
             RecoverySource.ofPlanner(key),
             "recorded votes from before protocol version 4 may have committed it, and they do not name the winner. Add the planner's certificate or history",

@@ -46,7 +46,7 @@ public record Waiver(String id, String consequence) {
   static Waiver ofVotes(int homeGroup, DecisionKey decision) {
     return new Waiver(
         "%d:votes-%016x".formatted(homeGroup, Restores.computeFingerprint(decision)),
-        "the decision can get a second winner");
+        "the effects of any winner are lost, and every call on the decision fails with EFFECTS_LOST until its certificate is imported");
   }
 
   static Waiver ofMovedCommits(ZoneMove move) {

@@ -3,6 +3,7 @@ package dev.fenceline.admin.restore;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.zone.ZoneMover;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -160,6 +162,20 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
         List.of(), "--accept-loss 0:move-2 gives up that source: those decisions are undecided");
 
     assertThat(cluster.getLog().listRestores(0)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The pages do not name the commits of other homes",
+      withExceptions = AssertionError.class)
+  void keepsAWinnerWhoseNameTheMoveHasNotCopied() throws IOException {
+    Planner.Run run = commitInOtherZone(createLine(0));
+    access.isStepLost = ZoneMoveRequest::hasRecordCommits;
+    catchIOException(() -> moveZone(0, 1));
+    restoreGroup(0, 1);
+    acceptOrThrow(Set.of("0:move-2"));
+
+    assertKeepsWinner(run);
   }
 
   @CartesianTest

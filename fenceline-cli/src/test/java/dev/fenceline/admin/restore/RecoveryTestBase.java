@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +75,17 @@ abstract class RecoveryTestBase {
     EngineCluster.Acceptance acceptance = cluster.acceptRestores(directory, files);
     assertThat(acceptance.hasResumed()).as(acceptance.summary()).isTrue();
     return acceptance;
+  }
+
+  /**
+   * Its failure is no {@link AssertionError}, so a test that is expected to fail does not pass on
+   * it.
+   */
+  void acceptOrThrow(Set<String> waiverIds) throws IOException {
+    EngineCluster.Acceptance acceptance = cluster.acceptRestores(directory, List.of(), waiverIds);
+    if (!acceptance.hasResumed()) {
+      throw new IllegalStateException(acceptance.summary());
+    }
   }
 
   /** Runs an acceptance that dies at the first step that {@code isLast} selects. */

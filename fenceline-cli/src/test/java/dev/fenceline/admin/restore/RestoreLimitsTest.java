@@ -15,6 +15,7 @@ import dev.fenceline.server.storage.backup.LogSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +149,57 @@ class RestoreLimitsTest extends RecoveryTestBase {
     assertThat(hasResumed && Restores.findLoss(head, lost.getEpoch(), lost.getSequence()) == null)
         .as("the group has resumed, and its receipts do not declare the block as lost")
         .isFalse();
+  }
+
+  @Test
+  void refusesWithoutAShardOrAGroup() throws IOException {
+    loseRecordedCommit();
+
+    assertRefused(List.of(), "--accept-loss 0:external-service");
+    assertRefusedWithoutGroup(1, List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No remaining source names the decision",
+      withExceptions = AssertionError.class)
+  void keepsAWinnerThatOnlyAShardWhichIsGivenUpHad() throws IOException {
+    Planner.Run run = loseRecordedCommit();
+    acceptOrThrow(Set.of("0:external-service"));
+
+    assertKeepsWinner(run);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Both outcomes have certificates", withExceptions = AssertionError.class)
+  void keepsTheWinnerOfACertificateThatFollowsARival() throws IOException {
+    Planner.Run run = loseRecordedCommit();
+    acceptOrThrow(Set.of("0:external-service"));
+    planner.retryDecision(run, false, List.of(List.of(Planner.createLease(0, 0))));
+    planner.deliverMessages(_ -> true);
+    new RestoreAcceptance(cluster, directory, EngineCluster.parseFiles(saveCertificates(run)))
+        .importLateCertificates();
+
+    assertKeepsWinner(run);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "That group may hold the only trace of a commit",
+      withExceptions = AssertionError.class)
+  void resumesWhileAnotherGroupIsDown() throws IOException {
+    loseGroups(0);
+    cluster.isStepLost = (group, _) -> group == 1;
+
+    resumeGroups(List.of());
+  }
+
+  private Planner.Run loseRecordedCommit() {
+    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.recordBlocks(0);
+    loseGroups(0);
+    cluster.isLedgerRemoved = true;
+    return run;
   }
 
   @Test

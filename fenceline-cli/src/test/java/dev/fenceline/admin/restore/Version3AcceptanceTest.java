@@ -10,15 +10,20 @@ import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ImportedOutcome;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.RestoreStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -76,6 +81,40 @@ class Version3AcceptanceTest extends RecoveryTestBase {
     loseGroups(0, 1);
 
     assertThat(resumeGroups(List.of()).summary()).doesNotContain("UNREACHABLE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void givesNoSecondWinnerToADecisionWhoseVotesAreGivenUp(int restoreCount) throws IOException {
+    Planner.Run run = certifyEffects(0, true, createLine(1));
+    List.of(0, 1).forEach(cluster::recordBlocks);
+    cluster.acceptsLosses = true;
+    for (int index = 0; index < restoreCount; index++) {
+      loseGroups(0, 1);
+      resumeGroups(List.of());
+      cluster.isLedgerRemoved = true;
+    }
+
+    for (boolean isParallel : List.of(false, true)) {
+      Planner.Run rival =
+          planner.retryDecision(run, isParallel, List.of(List.of(Planner.createLease(1, 0))));
+      planner.deliverMessages(_ -> true);
+      planner.resolveReservations();
+      assertThat(rival.certificate).isEmpty();
+    }
+    assertThat(planner.abortDecision(run).certificate).isEmpty();
+    DecisionKey later =
+        run.getDecision().toBuilder().setDate(run.getDecision().getDate() + 60).build();
+    for (Query.Builder lookup :
+        List.of(
+            Query.newBuilder().setOutcome(run.getDecision()),
+            Query.newBuilder().setOutcome(later).setIsDateImplicit(true))) {
+      assertThat(cluster.groups.get(0).readAnswer(lookup).getRefusal().getCode())
+          .isEqualTo(ErrorCode.EFFECTS_LOST);
+    }
+    new RestoreAcceptance(cluster, directory, EngineCluster.parseFiles(saveCertificates(run)))
+        .importLateCertificates();
+    assertKeepsWinner(run);
   }
 
   @Test

@@ -381,7 +381,9 @@ class RestoreIT {
             runCommand(
                     "group", "accept-restore", "--group=0", "--certificate", writeCertificate(lost))
                 .getOutput())
-        .contains("already accepted");
+        .contains("IMPORTED LATE", "already accepted");
+    assertThat(client.readOutcome(lost.decision()).join())
+        .containsInstanceOf(Outcome.Aborted.class);
     assertThat(readPublishedLostReceipts()).contains(hash);
   }
 

@@ -66,6 +66,7 @@ public final class HomeRequests {
     if (bound != null && bound.attempt().id().equals(attempt.id())) {
       return bound.vote();
     }
+    DecisionIndex.checkOutcomeKnown(row);
     state.decisions.checkDate(decisionId, attempt.getRetentionDate());
     if (state.ownership.hasMoves()) {
       state.ownership.checkDate(attempt.attempt().getDecision(), attempt.getRetentionDate());
@@ -146,6 +147,7 @@ public final class HomeRequests {
     DecisionOutcome outcome = row.getOutcome();
     if (!DecisionIndex.isDecided(row)) {
       state.ownership.checkHome(decision, /* isAdmission= */ true);
+      DecisionIndex.checkOutcomeKnown(row);
       if (state.reservations.findBoundAttempt(decision) != null) {
         return Results.encodeVerdict(verdict.setRelease(Results.createRivalRelease(state.rules)));
       }

@@ -24,8 +24,10 @@ import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.EngineRow;
+import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.NamedDecisionRow;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Release;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
@@ -101,6 +103,36 @@ public final class DecisionIndex {
 
   public static boolean isDecided(DecisionRow row) {
     return row.getOutcome().getKind() != OutcomeKind.OUTCOME_KIND_UNSPECIFIED;
+  }
+
+  /** Returns whether the decision can get no new outcome. */
+  static boolean isClosed(DecisionRow row) {
+    return isDecided(row) || row.getIsOutcomeLost();
+  }
+
+  /** Requires the row of an undecided decision. */
+  public static void checkOutcomeKnown(DecisionRow row) throws RefusalException {
+    if (row.getIsOutcomeLost()) {
+      throw new RefusalException(ErrorCode.EFFECTS_LOST, ReasonCode.OUTCOME_LOST_BY_RESTORE);
+    }
+  }
+
+  /**
+   * Keeps an undecided decision from getting a new outcome, for as long as a commit could be
+   * retained.
+   */
+  public void markOutcomeLost(RowKey decisionId) {
+    DecisionRow row = getRow(decisionId);
+    if (!isDecided(row)) {
+      retainCommit(decisionId, RetentionPolicy.UNKNOWN_LEASE_END);
+      writeRow(
+          decisionId,
+          row.toBuilder()
+              .setOutcome(row.getOutcome())
+              .setIsOutcomeLost(true)
+              .build()
+              .toByteArray());
+    }
   }
 
   /**
@@ -230,7 +262,7 @@ public final class DecisionIndex {
           RowKey id =
               DecisionIds.createDecisionId(
                   decision.toBuilder().setIsCompensation(false).setDate(other).build());
-          return isDecided(getRow(id))
+          return isClosed(getRow(id))
               && (other >= dateFloor || other == date || findRetentionDate(id) >= dateFloor);
         };
     if (candidates.isEmpty() || hasOutcome.test(date)) {
@@ -262,7 +294,7 @@ public final class DecisionIndex {
   /** Requires an undecided decision, and an attempt whose retention date is not pruned. */
   public void recordRelease(ParsedAttempt attempt, RowKey decisionId, byte[] release) {
     DecisionRow row = getRow(decisionId);
-    if (row.getAppliedLocationsCount() == 0) {
+    if (row.getAppliedLocationsCount() == 0 && !row.getIsOutcomeLost()) {
       writeRow(decisionId, UNDECIDED_ROW);
     } else if (!row.hasOutcome()) {
       // The home zone has moved on, and this group has a part of the winner.

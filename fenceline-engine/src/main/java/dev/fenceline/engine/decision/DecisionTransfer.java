@@ -105,7 +105,10 @@ public final class DecisionTransfer {
     if (row.hasGuaranteedLeaseEnd()) {
       record.setGuaranteedLeaseEnd(row.getGuaranteedLeaseEnd());
     }
-    return record.hasOriginal() || record.hasCompensation() ? record.build() : null;
+    record.setIsOutcomeLost(DecisionIndex.parseRow(row.getDecision()).getIsOutcomeLost());
+    return record.hasOriginal() || record.hasCompensation() || record.getIsOutcomeLost()
+        ? record.build()
+        : null;
   }
 
   /** Adds the outcomes to whatever this group has recorded as a participant or an earlier home. */
@@ -132,6 +135,9 @@ public final class DecisionTransfer {
     NamedDecisionRow merged = row.build();
     extendCopies(old, namedRows.computeRetentionDate(merged));
     namedRows.putRow(decisionId, merged);
+    if (record.getIsOutcomeLost()) {
+      index.markOutcomeLost(decisionId);
+    }
   }
 
   /** Deletes the outcomes of {@code row} that a move with a matching id has copied. */
@@ -172,6 +178,7 @@ public final class DecisionTransfer {
         ? Optional.of(
             ZoneDecision.Outcome.newBuilder()
                 .setOutcome(row.getOutcome())
+                .setIsLate(row.getIsLate())
                 .setRecordingGroup(row.hasRecordingGroup() ? row.getRecordingGroup() : group)
                 .build())
         : Optional.empty();
@@ -187,6 +194,7 @@ public final class DecisionTransfer {
     DecisionRow.Builder row =
         old.toBuilder()
             .setOutcome(outcome.getOutcome())
+            .setIsLate(outcome.getIsLate())
             .setImportMoveId(moveId)
             .clearRecordingGroup();
     if (outcome.getRecordingGroup() != group) {

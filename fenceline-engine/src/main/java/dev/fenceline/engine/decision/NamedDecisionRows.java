@@ -168,7 +168,7 @@ public final class NamedDecisionRows {
     dates.removeIf(
         listed ->
             listed.getDate() == row.getDate() || retention.isPruned(listed.getRetentionDate()));
-    if (DecisionIndex.isDecided(DecisionIndex.parseRow(row.getDecision()))) {
+    if (DecisionIndex.isClosed(DecisionIndex.parseRow(row.getDecision()))) {
       dates.add(
           DecidedDate.newBuilder().setDate(row.getDate()).setRetentionDate(retentionDate).build());
     }

@@ -95,6 +95,7 @@ final class DecisionQueries {
       if (state.retention.isPruned(retentionDate)) {
         throw createPrunedRefusal(decision);
       }
+      DecisionIndex.checkOutcomeKnown(row);
       state.ownership.checkDate(decision, retentionDate);
       if (isDateImplicit && rules.retainsCommitsByLeaseEnd()) {
         long dateFloor =

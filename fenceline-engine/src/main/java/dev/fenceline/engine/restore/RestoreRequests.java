@@ -234,6 +234,10 @@ public final class RestoreRequests {
       case IMPORT_OUTCOME -> {
         return importOutcome(request, request.getImportOutcome());
       }
+      case MARK_LOST_OUTCOME -> {
+        state.ownership.checkCertifier(request.getMarkLostOutcome(), state.group);
+        state.decisions.markOutcomeLost(DecisionIds.createDecisionId(request.getMarkLostOutcome()));
+      }
       case RECORD_HEADS -> {
         return encodeAnswer(
             request,
@@ -341,7 +345,7 @@ public final class RestoreRequests {
           state.decisions.resolveImplicitDate(
               latest, DecisionIds.createDecisionId(latest), state.rules);
       checkArgument(
-          decision.getIsCompensation() || date == MAX_TIMESTAMP || date < decision.getDate(),
+          decision.getIsCompensation() || date == MAX_TIMESTAMP || date <= decision.getDate(),
           ReasonCode.LATE_OUTCOME_ON_OTHER_DATE,
           date);
     } catch (RefusalException exception) {
@@ -374,7 +378,7 @@ public final class RestoreRequests {
     DecisionRow.Builder row = state.decisions.getRow(decisionId).toBuilder();
     boolean isNew = !DecisionIndex.isDecided(row.build());
     if (isNew) {
-      row.setOutcome(imported).setIsLate(step.getIsLate());
+      row.setOutcome(imported).setIsLate(step.getIsLate()).clearIsOutcomeLost();
       if (imported.getSequence() == 0) {
         row.getOutcomeBuilder().setEpoch(state.epoch).setSequence(state.sequence);
       }

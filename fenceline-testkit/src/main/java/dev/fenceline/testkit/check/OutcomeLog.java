@@ -51,6 +51,7 @@ final class OutcomeLog {
     boolean isRecorded =
         outcome.getSequence() == sequence
             || receipt.getIsSuspended()
+            || verdict.getIsLate()
             || (outcome.getIsVoted()
                 && outcome.getSequence() >= firstSequence
                 && outcome.getSequence() < sequence);

@@ -201,8 +201,11 @@ final class RecoveryOperator {
     if (waiverId.contains(":group-")) {
       return cluster.getPlan().settings().containsKey(Setting.RETENTION_SECONDS);
     }
-    // A move without a shard lacks its names only if it has not ended by itself.
-    return lacksShard ? waiverId.endsWith(":move-" + interruptedMoveId) : !hasExternalService();
+    // A move without a shard lacks its names only if it has not ended by itself. A backup without
+    // blocks cannot show that there was no shard.
+    return lacksShard
+        ? waiverId.endsWith(":move-" + interruptedMoveId) || waiverId.endsWith(":external-service")
+        : !hasExternalService();
   }
 
   /** Must precede each restart of a group. */
