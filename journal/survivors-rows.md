@@ -22,6 +22,10 @@ The execution writes to memory (`OverlayState`), over the backup's database open
 - **Refusing every difference lets a liar block the restore,** and the operator would have to guess which backup to omit. Any 3 replicas include an honest one, so 3 decide by themselves. With 2 against 1, both sides are possible, and the command refuses.
 - **Refusing every incomparable backup refuses old periodic ones,** and omitting those gains nothing. Only a final backup objects. An honest survivor that lags by more than `retained_log_bytes` looks like the victim of a liar that withholds blocks, so that case needs the operator's `--trust-backup`. Omitting it instead could lose the third survivor, and with it the prepared blocks.
 
+A model-run tester then broke it: an honest survivor that had died while it stored a large checkpoint was called faulty. Such a database has staged batches, or half of their rows, which a replica completes or discards at its start.
+Skipping the staged rows would let a liar hide forged ones there, and decoding them would repeat RocksDB's logic. The comparison now runs the replica's own recovery, on a temporary database of links to the backup's files.
+`StagedBatchesTest.keepsALargeCheckpointAtomicAcrossACrashAndInABackup` covers it.
+
 ## Cost and limits
 
 The first host reads each input's state once or twice more, and the command runs twice. This was not measured on a large state.

@@ -3,6 +3,7 @@ package dev.fenceline.server.storage.backup;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.rocks.StateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -93,7 +94,7 @@ public final class BackupFiles {
    */
   private boolean isReusable(String name, Base earlier) {
     String expectedDigest = earlier.manifest().files().get(name);
-    if (expectedDigest == null || !(name.endsWith(".sst") || name.endsWith(".blob"))) {
+    if (expectedDigest == null || !StateFiles.isImmutable(Path.of(name))) {
       return false;
     }
     Path file = source.resolve(name);

@@ -38,7 +38,8 @@ final class BackupVerifier {
     boolean hasCompleteHistory;
     LogSummary summary;
     try (var state =
-        new ReadOnlyState(copy.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory)) {
+        ReadOnlyState.openStoredRows(
+            copy.resolve(DataDirectory.STATE_DIRECTORY), libraryDirectory)) {
       state.verifyChecksums();
       hasCompleteHistory = StoredHistory.isComplete(state);
       Path log = copy.resolve(DataDirectory.LOG_DIRECTORY);

@@ -225,7 +225,8 @@ public final class Backups {
   /** Opens the state of the backup in {@code input}. */
   public static ReadOnlyState openState(Path input) throws IOException {
     return withLibraryDirectory(
-        library -> new ReadOnlyState(input.resolve(DataDirectory.STATE_DIRECTORY), library));
+        library ->
+            ReadOnlyState.openRecoveredRows(input.resolve(DataDirectory.STATE_DIRECTORY), library));
   }
 
   /** A backup may be read-only, so RocksDB's native library is unpacked elsewhere. */

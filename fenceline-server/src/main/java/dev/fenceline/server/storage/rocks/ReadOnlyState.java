@@ -1,9 +1,11 @@
 package dev.fenceline.server.storage.rocks;
 
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.server.storage.StorageException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +27,63 @@ public final class ReadOnlyState implements StateReader, AutoCloseable {
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final RocksDB rocks;
 
-  /** RocksDB's native library may be unpacked in {@code libraryDirectory}. */
-  public ReadOnlyState(Path stateDirectory, Path libraryDirectory) throws IOException {
+  /** Whether {@code path} is a private copy, which {@link #close} deletes. */
+  private final boolean isTemporary;
+
+  /**
+   * Opens the rows as they are stored, which may be in the middle of a {@link StagedBatches staged}
+   * checkpoint. RocksDB's native library may be unpacked in {@code libraryDirectory}.
+   */
+  public static ReadOnlyState openStoredRows(Path stateDirectory, Path libraryDirectory)
+      throws IOException {
     RocksOptions.loadLibrary(libraryDirectory);
-    path = stateDirectory.resolve(StateFiles.readGeneration(stateDirectory));
+    return new ReadOnlyState(
+        stateDirectory.resolve(StateFiles.readGeneration(stateDirectory)), false);
+  }
+
+  /** Opens the rows with which a replica would start. */
+  public static ReadOnlyState openRecoveredRows(Path stateDirectory, Path libraryDirectory)
+      throws IOException {
+    ReadOnlyState stored = openStoredRows(stateDirectory, libraryDirectory);
+    if (!StagedBatches.hasBatches(stored)) {
+      return stored;
+    }
+    stored.close();
+    Path copy = Files.createTempDirectory("fenceline-state");
+    try {
+      recoverCopy(stored.path, copy);
+      return new ReadOnlyState(copy, true);
+    } catch (IOException | RuntimeException exception) {
+      DurableFiles.deleteRecursively(copy);
+      throw exception;
+    }
+  }
+
+  /** RocksDB never changes a table or a blob file, so {@code copy} only links to those. */
+  private static void recoverCopy(Path source, Path copy) throws IOException {
+    for (Path file : DurableFiles.listFiles(source)) {
+      Path target = copy.resolve(file.getFileName());
+      if (StateFiles.isImmutable(file)) {
+        Files.createSymbolicLink(target, file.toAbsolutePath());
+      } else {
+        Files.copy(file, target);
+      }
+    }
+    try (RocksOptions options = new RocksOptions(CACHE_BYTES)) {
+      Database database = new Database(copy, options, /* isNew= */ false);
+      try {
+        StagedBatches.recoverDatabase(database);
+      } finally {
+        database.releaseReference();
+      }
+    } catch (RocksDBException exception) {
+      throw createError(exception);
+    }
+  }
+
+  private ReadOnlyState(Path path, boolean isTemporary) throws IOException {
+    this.path = path;
+    this.isTemporary = isTemporary;
     options = new RocksOptions(CACHE_BYTES);
     databaseOptions = options.createDatabaseOptions(false);
     try {
@@ -101,6 +156,13 @@ public final class ReadOnlyState implements StateReader, AutoCloseable {
     rocks.close();
     databaseOptions.close();
     options.close();
+    try {
+      if (isTemporary) {
+        DurableFiles.deleteRecursively(path);
+      }
+    } catch (IOException exception) {
+      throw new StorageException("delete database " + path, exception);
+    }
   }
 
   private static IOException createError(RocksDBException cause) {

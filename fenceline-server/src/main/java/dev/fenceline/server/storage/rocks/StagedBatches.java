@@ -42,6 +42,10 @@ final class StagedBatches {
     database.flushRows();
   }
 
+  static boolean hasBatches(StateReader state) {
+    return state.get(createKey(0)) != null;
+  }
+
   boolean isEmpty() {
     return batchCount == 0;
   }

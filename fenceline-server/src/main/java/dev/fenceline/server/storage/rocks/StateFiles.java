@@ -18,6 +18,11 @@ public final class StateFiles {
 
   private StateFiles() {}
 
+  /** Returns whether {@code file} is a table or a blob file, which RocksDB never changes. */
+  public static boolean isImmutable(Path file) {
+    return file.toString().endsWith(".sst") || file.toString().endsWith(".blob");
+  }
+
   /**
    * Builds a state directory at {@code target}, on the same file system, from hard links to the
    * immutable files. It shares those files with the source, so it must be copied, never opened. The
@@ -49,8 +54,7 @@ public final class StateFiles {
       obsoleteFiles.remove(Files.writeString(copy.resolve("CURRENT"), current));
       for (Path file : DurableFiles.listFiles(database)) {
         Path link = copy.resolve(file.getFileName());
-        if ((file.toString().endsWith(".sst") || file.toString().endsWith(".blob"))
-            && !obsoleteFiles.remove(link)) {
+        if (isImmutable(file) && !obsoleteFiles.remove(link)) {
           linkUnlessDeleted(link, file);
         }
       }

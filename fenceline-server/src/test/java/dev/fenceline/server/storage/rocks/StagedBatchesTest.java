@@ -58,6 +58,13 @@ class StagedBatchesTest {
               backup,
               Duration.ZERO,
               false);
+      try (ReadOnlyState state = Backups.openState(backup)) {
+        assertThat(
+                IntStream.range(0, rowCount).filter(index -> state.get(createKey(index)) != null))
+            .hasSize(expectedRowCount);
+        assertThat(state.readSequence()).isEqualTo(isInterrupted ? 0 : 7);
+        assertThat(StagedBatches.hasBatches(state)).isFalse();
+      }
       Backups.restoreBackup(backup, manifest, restored, OptionalLong.empty());
       for (DataDirectory copy : List.of(data, restored)) {
         try (RocksStateStore store = fixture.openStore(copy, Long.MAX_VALUE)) {
