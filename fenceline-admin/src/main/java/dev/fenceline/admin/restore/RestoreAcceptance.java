@@ -125,6 +125,7 @@ public final class RestoreAcceptance {
         }
         report.addResults(LateRepairs.expireOutdatedRepairs(session, clusterRoot, statuses), late);
         execution.resumeGroups();
+        ExcludedAttempts.endReservations(session);
       }
       return report;
     }
@@ -167,6 +168,7 @@ public final class RestoreAcceptance {
   public List<PartStatus> repeatAcceptance(int group) throws IOException {
     Inspection head = session.inspectGroup(group);
     signReconciliations(List.of(head));
+    ExcludedAttempts.endReservations(session);
     signRestores(head);
     for (RecoveryRecord recovery : session.getLog().listRecoveries().reversed()) {
       if (recovery.getRestoresList().contains(describeRestore(head))) {

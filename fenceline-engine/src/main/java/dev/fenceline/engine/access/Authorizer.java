@@ -257,6 +257,23 @@ public final class Authorizer {
     }
   }
 
+  public boolean isExcluded(int otherGroup) {
+    return config.log().isExcluded(otherGroup);
+  }
+
+  /** Nothing would end a reservation that awaits an excluded group. */
+  public void checkNoExcludedGroup(ParsedAttempt attempt) throws RefusalException {
+    for (int index = 0;
+        config.log().getRecoveryGeneration() != 0 && index < attempt.attempt().getFencesCount();
+        index++) {
+      int fencedGroup = attempt.attempt().getFences(index).getGroup();
+      if (isExcluded(fencedGroup)) {
+        throw new RefusalException(
+            ErrorCode.INVALID_ARGUMENT, ReasonCode.GROUP_EXCLUDED, fencedGroup);
+      }
+    }
+  }
+
   /** The home connects to each voting group, and both the decision and pruning wait for it. */
   public void checkVotingGroups(ParsedAttempt attempt) throws RefusalException {
     Principal coordinator = Principal.ofCoordinator(attempt.getCoordinator());

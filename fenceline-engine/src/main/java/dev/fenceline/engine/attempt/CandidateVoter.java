@@ -31,6 +31,9 @@ final class CandidateVoter {
   /** Throws, with nothing reserved, if the attempt is invalid. */
   Vote castVote(ParsedAttempt attempt, RowKey decisionId, Certificate ageProof, byte[][] parts)
       throws RefusalException {
+    if (state.rules.endsAttemptsOfExcludedGroups()) {
+      state.authorizer.checkNoExcludedGroup(attempt);
+    }
     long age = state.claims.determineAge(attempt, decisionId, ageProof, state.budget);
     int coordinator = attempt.attempt().getCoordinator();
     DecisionKey decision = attempt.attempt().getDecision();

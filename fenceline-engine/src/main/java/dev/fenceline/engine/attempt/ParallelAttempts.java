@@ -9,6 +9,7 @@ import dev.fenceline.engine.state.ExpiringRecords;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.restore.Restores;
@@ -19,6 +20,8 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
+import dev.fenceline.protocol.wire.Release;
+import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.Vote;
 import dev.fenceline.protocol.wire.WinnerPart;
@@ -143,7 +146,8 @@ public final class ParallelAttempts {
   }
 
   /**
-   * Forgets the counted votes that a restore has discarded, unless this group has acted on them.
+   * Forgets the counted votes that a restore has discarded or excluded, unless this group has acted
+   * on them.
    */
   public void removeLostVotes() {
     state.reservations.listAttempts().stream()
@@ -155,11 +159,32 @@ public final class ParallelAttempts {
     for (GroupFence fence : reserved.attempt().attempt().getFencesList()) {
       Vote vote = reserved.tally().findGroupVote(fence.getGroup());
       if (vote != null
-          && state.restores.isVoid(fence.getGroup(), fence.getEpoch(), vote.getSequence())) {
+          && (state.restores.isVoid(fence.getGroup(), fence.getEpoch(), vote.getSequence())
+              || (state.rules.endsAttemptsOfExcludedGroups()
+                  && state.authorizer.isExcluded(fence.getGroup())))) {
         reserved.tally().removeVote(fence.getGroup());
         state.reservations.markChanged(reserved);
       }
     }
+  }
+
+  /** Counts each excluded group without a vote as having declined, and returns any verdict. */
+  public @Nullable Verdict declineExcludedGroups(ReservedAttempt bound) {
+    for (int group : bound.tally().listMissingGroups()) {
+      if (state.authorizer.isExcluded(group)) {
+        Release release =
+            Results.createRelease(
+                state.rules,
+                ReleaseReason.INVALID_ATTEMPT,
+                Reason.create(ReasonCode.GROUP_EXCLUDED, group));
+        bound
+            .tally()
+            .addVote(
+                group,
+                Vote.newBuilder().setAttemptId(bound.attempt().id()).setDeclined(release).build());
+      }
+    }
+    return settleIfDetermined(bound);
   }
 
   /** Records a commit whose votes a restore has lost. Returns null unless its attempt is bound. */

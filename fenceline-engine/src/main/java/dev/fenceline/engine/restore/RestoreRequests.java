@@ -106,6 +106,12 @@ public final class RestoreRequests {
         yield importOutcome(
             request, request.getImportLateOutcome().toBuilder().setIsLate(true).build());
       }
+      case DROP_EXCLUDED_VOTES -> {
+        parallelAttempts.removeLostVotes();
+        yield null;
+      }
+      case END_EXCLUDED_ATTEMPT ->
+          encodeReply(request, endExcludedAttempt(request.getEndExcludedAttempt()));
       case STORE_PLAN_CHUNK -> {
         checkArgument(
             !request.getStorePlanChunk().getContent().isEmpty(), ReasonCode.PLAN_CHUNK_EMPTY);
@@ -273,10 +279,31 @@ public final class RestoreRequests {
     if (verdict != null) {
       limitGuaranteedLeaseEnd(request, verdict.getDecision());
     }
+    return encodeReply(request, verdict);
+  }
+
+  private static @Nullable ByteString encodeReply(
+      RestoreRequest request, @Nullable Verdict verdict) {
     return verdict == null
         ? null
         : Results.encodeVerdict(
             verdict.toBuilder().setAttemptId(Restores.computeRequestDigest(request)));
+  }
+
+  private @Nullable Verdict endExcludedAttempt(AttemptSettlement settlement)
+      throws RefusalException {
+    state.restores.checkNotSuspended();
+    state.authorizer.checkDecision(settlement.getDecision());
+    ReservedAttempt reserved =
+        state.reservations.findAttempt(
+            DecisionIds.createDecisionId(settlement.getDecision()), settlement.getAttemptId());
+    if (reserved != null && reserved.attempt().homeGroup() == state.group) {
+      return parallelAttempts.declineExcludedGroups(reserved);
+    }
+    if (reserved != null && state.authorizer.isExcluded(reserved.attempt().homeGroup())) {
+      settleAttempt(settlement);
+    }
+    return null;
   }
 
   private void limitGuaranteedLeaseEnd(RestoreRequest request, DecisionKey decision) {

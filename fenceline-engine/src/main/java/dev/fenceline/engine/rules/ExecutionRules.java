@@ -343,6 +343,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
+  public boolean endsAttemptsOfExcludedGroups() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean repairsMovedParts() {
     return version.isAtLeast(V5);
   }
