@@ -91,6 +91,10 @@ final class StatusExchange {
     if (vote.getSerializedSize() <= MAX_VOTE_BYTES
         && Rank.fromBlockId(vote.getBlock()).isAbove(Rank.fromBlockId(link.lastVote.getBlock()))) {
       link.lastVote = vote;
+      if (context.state.firstPeerVotes.putIfAbsent(peer.index, vote) == null) {
+        context.log.appendVotingState();
+        context.log.sync(() -> {});
+      }
     }
     boolean isNewProbe = status.getProbeNonce() != link.replyNonce;
     link.replyNonce = status.getProbeNonce();
@@ -192,7 +196,10 @@ final class StatusExchange {
     if (link.replyNonce != 0) {
       status
           .setReplyNonce(link.replyNonce)
-          .setRecipientLastVote(link.lastVote)
+          .setRecipientLastVote(
+              link.lastVote.hasBlock()
+                  ? link.lastVote
+                  : context.state.firstPeerVotes.getOrDefault(peer.index, link.lastVote))
           .addAllRestartBoundaries(context.state.restarts.listBoundaries());
     }
     peer.send(

@@ -3,11 +3,17 @@ package dev.fenceline.consensus;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.wire.BlockId;
 import dev.fenceline.protocol.wire.EpochProof;
+import dev.fenceline.protocol.wire.SignedPrepareVote;
 import dev.fenceline.protocol.wire.VotingRecord;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The durable state that keeps a replica from contradicting its own signatures. */
 final class VotingState {
   final RestartBoundaries restarts = new RestartBoundaries();
+
+  /** By replica index. Each proves to that peer that a second formatted directory is old. */
+  final Map<Integer, SignedPrepareVote> firstPeerVotes = new TreeMap<>();
 
   private EpochProof epochProof = EpochProof.getDefaultInstance();
   private BlockId lastVote = BlockId.getDefaultInstance();
@@ -83,6 +89,7 @@ final class VotingState {
     raiseLastVote(record.getLastVote());
     raiseLock(Rank.fromBlockId(record.getLock()));
     inheritCeiling(record.getVoteCeiling());
+    firstPeerVotes.putAll(record.getFirstPeerVotesMap());
     restarts.adoptBoundaries(record.getRestartBoundariesList());
     if (!record.hasLock()) {
       // Only a restart of the group appends a record that holds nothing but an epoch.
@@ -97,6 +104,7 @@ final class VotingState {
         .setLock(lock.toBlockId(ByteString.EMPTY))
         .setVoteCeiling(voteCeiling.toBlockId(ByteString.EMPTY))
         .addAllRestartBoundaries(restarts.listBoundaries())
+        .putAllFirstPeerVotes(firstPeerVotes)
         .build();
   }
 }

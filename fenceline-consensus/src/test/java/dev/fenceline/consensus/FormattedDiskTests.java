@@ -1,0 +1,48 @@
+package dev.fenceline.consensus;
+
+import static dev.fenceline.consensus.EventQueue.MILLISECOND;
+import static dev.fenceline.consensus.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A formatted disk claims that its replica has never voted, also if it is a second copy. */
+final class FormattedDiskTests {
+  @Test
+  void detectsASecondFormattedDiskAfterEveryPeerHasRestarted() {
+    TestGroup group = TestGroup.createWarm(Map.of());
+    TestReplica reinstalled = group.getReplica(6);
+    reinstalled.kill();
+    group.commitRequest(SECOND);
+    List<TestReplica> peers = group.replicas.subList(0, 6);
+    peers.forEach(peer -> peer.losePower(0));
+    peers.forEach(TestReplica::start);
+    group.commitRequest(5 * SECOND);
+    group.runFor(SECOND);
+    long forgottenEpoch = group.getHighestEpoch();
+
+    reinstalled.restartOn(new TestDisk());
+    group.runFor(10 * MILLISECOND);
+
+    assertThat(reinstalled.disk.mayHaveLostRecords).isTrue();
+    assertThat(reinstalled.isActive()).isFalse();
+    group.waitUntil("the replica rejoins", reinstalled::isActive, 30 * SECOND);
+    assertThat(reinstalled.application.committed.getEpoch()).isGreaterThan(forgottenEpoch + 6);
+  }
+
+  @Test
+  void votesAfterALateFirstStartBesideTwoStoppedPeers() {
+    TestGroup group = new TestGroup(1, Map.of());
+    group.replicas.subList(0, 5).forEach(TestReplica::start);
+    group.commitRequest(5 * SECOND);
+    group.runFor(2 * SECOND);
+    group.replicas.subList(3, 5).forEach(TestReplica::kill);
+
+    group.replicas.subList(5, 7).forEach(TestReplica::start);
+
+    group.commitRequest(10 * SECOND);
+    assertThat(group.replicas).noneMatch(replica -> replica.disk.mayHaveLostRecords);
+  }
+}
