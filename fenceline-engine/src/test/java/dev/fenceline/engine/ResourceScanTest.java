@@ -5,6 +5,7 @@ import static dev.fenceline.engine.TestCluster.postLine;
 import static dev.fenceline.engine.TestCluster.releaseLease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.extractor.Extractors.byName;
 
 import dev.fenceline.doubles.DigestKeyring;
 import dev.fenceline.engine.TestGroup.Reply;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of snapshots, on a replica with a large cache and on one with none. */
 class ResourceScanTest {
@@ -279,6 +281,29 @@ class ResourceScanTest {
     assertRefusal(
         ErrorCode.SNAPSHOT_EXPIRED, "scan_undo_bytes=8192", () -> getGroup(0).readPage(accounts));
     assertThat(getGroup(0).readPage(berths).getResourcesCount()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A page holds every lease that a later commit has touched",
+      withExceptions = AssertionError.class)
+  void holdsNoReleasedLeaseOutsideThePagesWindow() throws RefusalException {
+    cluster.commitEffects(
+        LongStream.range(0, 200)
+            .mapToObj(start -> acquireLease(BERTH, start, start + 1))
+            .toArray(Effect[]::new));
+    var scan = new ResourceScan(createQuery(0, BERTH).setFrom(0).setTo(10).build());
+    cluster.commitEffects(
+        LongStream.range(0, 200)
+            .mapToObj(start -> releaseLease(BERTH, start))
+            .toArray(Effect[]::new));
+    getGroup(0).engine.createScanBarrier(READER, scan);
+
+    while (getGroup(0).engine.runScanStep(scan) == null) {
+      if (byName("undo.earlierLeases").apply(scan) instanceof Map<?, ?> leases) {
+        assertThat(leases.size()).isLessThanOrEqualTo(10);
+      }
+    }
   }
 
   @Test

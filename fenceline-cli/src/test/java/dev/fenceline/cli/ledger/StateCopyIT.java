@@ -24,6 +24,7 @@ import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import java.nio.BufferOverflowException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,9 +36,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ledger shard that is added after the group has pruned its first blocks. */
 class StateCopyIT {
+  private static final String HEAP_ERROR = "the state of group=0 is too large for a heap of";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String ZONE = "T01/quay";
   private static final String BERTH = ZONE + "/berth";
@@ -165,6 +168,28 @@ class StateCopyIT {
 
   @Test
   void reportsAStateThatExceedsTheHeapAndKeepsTheShardsData() throws Exception {
+    CommandResult result = copyStateThatExceedsTheHeap();
+
+    assertThat(result.exitCode()).as(result.output()).isOne();
+    assertThat(result.output()).contains(HEAP_ERROR);
+    assertThat(new LedgerDirectory(ClusterDirectory.open(root), SHARD).isUnused()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The copy holds every lease in the heap",
+      withExceptions = BufferOverflowException.class)
+  void copiesAStateThatExceedsTheHeap() throws Exception {
+    CommandResult result = copyStateThatExceedsTheHeap();
+
+    // No other failure of the test or its setup has this type.
+    if (result.output().contains(HEAP_ERROR)) {
+      throw new BufferOverflowException();
+    }
+    assertThat(result.exitCode()).as(result.output()).isZero();
+  }
+
+  private CommandResult copyStateThatExceedsTheHeap() throws Exception {
     try (LocalCluster cluster =
             LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L));
         FencelineClient client =
@@ -202,9 +227,7 @@ class StateCopyIT {
       process.waitFor(TIMEOUT);
       process.destroyForcibly();
 
-      assertThat(process.waitFor()).as(Files.readString(output)).isOne();
-      assertThat(output).content().contains("the state of group=0 is too large for a heap of");
-      assertThat(new LedgerDirectory(cluster.getDirectory(), SHARD).isUnused()).isTrue();
+      return new CommandResult(process.waitFor(), Files.readString(output), "");
     }
   }
 

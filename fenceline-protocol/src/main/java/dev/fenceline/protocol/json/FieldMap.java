@@ -63,6 +63,12 @@ final class FieldMap extends AbstractMap<String, JsonNode> {
     return hashedFields.put(name, value);
   }
 
+  /** The inherited method searches all entries. */
+  @Override
+  public @Nullable JsonNode remove(Object name) {
+    return hashedFields != null ? hashedFields.remove(name) : super.remove(name);
+  }
+
   @Override
   public void forEach(BiConsumer<? super String, ? super JsonNode> action) {
     if (hashedFields != null) {

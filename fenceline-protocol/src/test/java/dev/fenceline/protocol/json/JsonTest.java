@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +25,22 @@ class JsonTest {
                 + "'c':[{'d':-9223372036854775808,'d_exact':'-9223372036854775808'}]}");
     assertThat(Json.formatIndented(value)).contains("\"b_exact\" : \"9007199254740992\"");
     assertThat(Json.parseValue(Json.formatBytes(value))).isEqualTo(value);
+  }
+
+  /** With a search for each removed field, this takes minutes. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void mergesTheExactFormsOfALargeObjectInLinearTime() {
+    String text =
+        IntStream.range(0, 400_000)
+            .mapToObj(
+                index -> index < 200_000 ? "'a" + index + "':0" : "'b" + index + "_exact':'1'")
+            .collect(Collectors.joining(",", "{", "}"));
+
+    JsonNode value = parseText(text);
+
+    assertThat(value.size()).isEqualTo(400_000);
+    assertThat(value.get("b399999").asLong()).isOne();
   }
 
   @Test

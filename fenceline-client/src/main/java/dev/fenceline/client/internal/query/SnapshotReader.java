@@ -125,7 +125,9 @@ final class SnapshotReader implements ReadSnapshot {
 
     private void addResource(ScannedResource scanned) {
       ResourceAnswer state = scanned.getState();
-      leaseCount += state.getLeasesCount();
+      // A blocked window takes as much memory as a lease.
+      leaseCount +=
+          state.getLeasesCount() + (partialState == null ? state.getBlockedWindowsCount() : 0);
       if (partialState == null) {
         boolean isContinued =
             start.hasLeaseTime() && start.getResource().equals(scanned.getResource());

@@ -4,15 +4,18 @@ import static dev.fenceline.client.internal.decision.ScriptedCluster.createBranc
 import static dev.fenceline.client.internal.decision.ScriptedGroup.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that the admission window refuses throws {@code RESOURCE_EXHAUSTED}, failing the test. */
 final class OutageAdmissionTest extends ScriptedTestBase {
@@ -57,6 +60,21 @@ final class OutageAdmissionTest extends ScriptedTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Aborts bypass the admission window",
+      withExceptions = AssertionError.class)
+  void refusesAbortsBeyondAFullWindow() {
+    IntStream.range(0, 100).forEach(index -> assertThat(abortDecision()).isNotDone());
+    cluster.scheduler.advance(3000);
+
+    Throwable failure =
+        catchThrowable(
+            () -> IntStream.range(0, 1_000).forEach(index -> abortDecision().getNow(null)));
+
+    assertThat(failure).hasMessageContaining("overloaded");
+  }
+
+  @Test
   void leavesPermitsForOtherGroupsBesideTheReadsOfASilentOne() {
     startCluster(FORMAT_1_OPTIONS.withMaxRequestCount(100));
     assertThatThrownBy(
@@ -69,6 +87,10 @@ final class OutageAdmissionTest extends ScriptedTestBase {
 
     assertThat(client.readResource("T01/g0/a")).isNotDone();
     assertThat(commitDecision(0)).isNotDone();
+  }
+
+  private CompletableFuture<Outcome> abortDecision() {
+    return client.abort(new DecisionId("T01/g0", 0, "call-" + decisionCount++));
   }
 
   /** The first of {@code groups} is the home group. */
