@@ -30,6 +30,11 @@ final class ZoneCopy {
   private ZoneMoveStatus target = ZoneMoveStatus.getDefaultInstance();
   private long nextScanNanos;
   private Duration roundDuration = Duration.ZERO;
+
+  /** The count of uncopied pages at the last progress, and the duration of the rounds since. */
+  private long minBacklogCount = Long.MAX_VALUE;
+
+  private Duration stallDuration = Duration.ZERO;
   private long nextFreezeNanos;
   private long pauseStartNanos;
   private Duration pause = Duration.ZERO;
@@ -199,6 +204,23 @@ final class ZoneCopy {
     } while (isOpen() && !isCaughtUp());
   }
 
+  /** Throws if the zone's commits have added pages as fast as they were copied, for the timeout. */
+  private void checkProgress(boolean hasScanned) throws IOException {
+    long backlogCount = source.getPageCount() - target.getPageCount();
+    if (hasScanned || backlogCount < minBacklogCount) {
+      minBacklogCount = backlogCount > 0 ? backlogCount : Long.MAX_VALUE;
+      stallDuration = Duration.ZERO;
+      return;
+    }
+    stallDuration = stallDuration.plus(roundDuration);
+    if (isOpen() && stallDuration.compareTo(options.timeout()) > 0) {
+      throw new IOException(
+          "%s changes faster than it is copied: %d pages remain, and %d did %d s ago. Run this command again under less load, or add --cancel, which frees those pages"
+              .formatted(
+                  move.selector(), backlogCount, minBacklogCount, stallDuration.toSeconds()));
+    }
+  }
+
   private void copyNextPages() throws IOException {
     long delayNanos = nextScanNanos - access.getNanos();
     if (delayNanos > 0 && !source.getIsScanComplete()) {
@@ -227,6 +249,7 @@ final class ZoneCopy {
             + Duration.ofSeconds(Math.max(0, source.getScannedByteCount() - scannedByteCount))
                 .dividedBy(options.bytesPerSecond())
                 .toNanos();
+    checkProgress(source.getScannedByteCount() > scannedByteCount);
 
     if (isOpen()
         && (target.getPhase() != ZoneMovePhase.ZONE_IMPORTING
