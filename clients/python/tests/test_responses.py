@@ -253,6 +253,38 @@ class ResponseTest(unittest.TestCase):
         with self.assertRaisesRegex(FencelineError, "COMMITS_LOST"):
             next(watch)
 
+    def test_opens_a_watch_on_the_next_gateway_after_the_attempt_timeout(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        silent = Gateway(f"http://127.0.0.1:{listener.getsockname()[1]}", "secret")
+        healthy = self.start_server(STREAM_HEAD + format_event("position", "a"))
+        with Client([silent, healthy], timeout_seconds=20, attempt_timeout_seconds=1) as client:
+            self.assertEqual(client.watch_effects("T01/").cursor, "a")
+
+    def test_moves_a_stalled_watch_only_from_a_gateway_that_is_not_ready(self) -> None:
+        stalled = StalledEvent("a", 1, 5, "down")
+        stall = format_event("stalled", "a", group=1, lag_ms=5, detail="down")
+        ready = format_response(200, {})
+        isolated = self.start_server(
+            STREAM_HEAD + format_event("position", "a") + 5 * stall,
+            ready,
+            format_problem(503, "UNAVAILABLE"),
+        )
+        healthy = self.start_server(
+            ready, STREAM_HEAD + format_event("position", "a") + format_event("position", "b")
+        )
+        watch = self.create_client(isolated, healthy).watch_effects("T01/")
+        self.assertEqual([next(watch) for _ in range(3)], [stalled, stalled, ResumedEvent("b", 1)])
+        self.assertEqual(self.targets, ["/readyz", "/v1/effects?prefix=T01%2F&cursor=a"])
+
+    @unittest.expectedFailure
+    def test_moves_a_watch_from_a_gateway_that_reaches_only_other_groups(self) -> None:
+        stall = format_event("stalled", "a", group=1, lag_ms=60_000, detail="down")
+        head = STREAM_HEAD + format_event("position", "a")
+        partitioned = self.start_server(head + 10 * stall, format_response(200, {}))
+        healthy = self.start_server(head + 10 * format_event("position", "b"))
+        watch = self.create_client(partitioned, healthy).watch_effects("T01/")
+        self.assertIn(PositionEvent("b"), [next(watch) for _ in range(10)])
+
     def test_closes_a_waiting_watch_from_another_thread(self) -> None:
         events = format_event("position", "a") + format_event("position", "b")
         gateway = self.start_server(STREAM_HEAD + events, keeps_last_open=True)

@@ -219,6 +219,23 @@ class Transport:
     def skip_gateway(self, gateway: Gateway) -> None:
         self._current_index = (self._gateways.index(gateway) + 1) % len(self._gateways)
 
+    def leave_isolated_gateway(self, gateway: Gateway) -> bool:
+        """Selects another gateway that is ready, if gateway is not. Returns whether it did."""
+        if len(self._gateways) > 1 and not self._check_readiness(gateway):
+            for index, other in enumerate(self._gateways):
+                if other != gateway and self._check_readiness(other):
+                    self._current_index = index
+                    return True
+        return False
+
+    def _check_readiness(self, gateway: Gateway) -> bool:
+        timeout_seconds = min(self._attempt_timeout_seconds, MAX_CONNECT_SECONDS)
+        try:
+            Attempt(self, gateway, timeout_seconds).send_request("GET", "/readyz")
+        except FencelineError:
+            return False
+        return True
+
 
 def convert_json(value: object, result_type: type[Result]) -> Result:
     try:

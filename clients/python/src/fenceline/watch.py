@@ -6,6 +6,7 @@ import os
 import random
 import threading
 from collections.abc import Iterator
+from concurrent.futures import Future
 from dataclasses import replace
 from typing import Self
 
@@ -150,7 +151,7 @@ class Watch:
         """Reads the first event, which turns the cursor `now` into a position."""
         if self._closure.is_set():
             return iter(())
-        events = self._read_events(replace(attempt, timeout_seconds=SILENCE_TIMEOUT_SECONDS))
+        events = self._read_events(attempt)
         self.cursor = next(events).cursor
         return events
 
@@ -185,17 +186,49 @@ class Watch:
     def _read_events(self, attempt: Attempt) -> Iterator[Event]:
         """Ends only with FencelineError."""
         query = {"prefix": self._prefix, "cursor": self.cursor}
-        with attempt.send_request("GET", "/v1/effects", query=query, is_stream=True) as response:
+        with _request_stream(attempt, query) as response:
             self._response = response
             if not response.headers.get("Content-Type", "").startswith("text/event-stream"):
                 raise FencelineError("BAD_RESPONSE", f"{response.url} is not an event stream")
             cause = "the stream has ended"
             try:
-                yield from _parse_events(_read_lines(response.raw, self._closure))
+                for event in _parse_events(_read_lines(response.raw, self._closure)):
+                    yield event
+                    if isinstance(event, StalledEvent) and self._transport.leave_isolated_gateway(
+                        attempt.gateway
+                    ):
+                        detail = f"{attempt.gateway.url} reaches no group"
+                        raise FencelineError("UNAVAILABLE", detail, is_retryable=True)
             except (urllib3.exceptions.HTTPError, OSError) as error:
                 cause = str(error)
         self._transport.skip_gateway(attempt.gateway)
         raise FencelineError("UNAVAILABLE", f"{attempt.gateway.url}: {cause}", is_retryable=True)
+
+
+def _request_stream(attempt: Attempt, query: dict[str, str]) -> requests.Response:
+    """Waits for the head only for the attempt's timeout, although the socket's is longer."""
+    future: Future[requests.Response] = Future()
+
+    def send_request() -> None:
+        stream_attempt = replace(attempt, timeout_seconds=SILENCE_TIMEOUT_SECONDS)
+        try:
+            future.set_result(
+                stream_attempt.send_request("GET", "/v1/effects", query=query, is_stream=True)
+            )
+        except Exception as error:
+            future.set_exception(error)
+
+    def close_response(_: object) -> None:
+        if not future.exception():
+            future.result().close()
+
+    threading.Thread(target=send_request, daemon=True).start()
+    try:
+        return future.result(attempt.timeout_seconds)
+    except TimeoutError:
+        future.add_done_callback(close_response)
+        detail = f"{attempt.gateway.url} has not answered within {attempt.timeout_seconds:g} s"
+        raise FencelineError("UNAVAILABLE", detail, is_retryable=True) from None
 
 
 def _read_lines(body: urllib3.BaseHTTPResponse, closure: threading.Event) -> Iterator[bytes]:
