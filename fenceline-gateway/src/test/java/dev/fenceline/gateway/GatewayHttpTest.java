@@ -253,6 +253,7 @@ class GatewayHttpTest {
         .contains(
             "fenceline_gateway_request_duration_seconds_count{route=\"/metrics\",status=\"401\"} 1",
             "{route=\"unmatched\",status=\"404\"}",
+            "_count{route=\"/v1/decisions/commit\",status=\"507\"} 0",
             "fenceline_gateway_active_replicas{group=\"0\"} 0")
         .doesNotContain("secret-path");
   }

@@ -1,7 +1,9 @@
 package dev.fenceline.ledger;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.monitoring.Scrape;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -22,6 +24,12 @@ final class LedgerMetrics
    */
   record GroupSample(
       LedgerStatus status, LedgerRole role, boolean isStopped, Optional<Duration> lag) {}
+
+  private final String clusterId;
+
+  LedgerMetrics(ByteString clusterId) {
+    this.clusterId = Digests.formatHex(clusterId);
+  }
 
   /** Fails the scrape if a worker is blocked, so that the shard counts as down. */
   @Override
@@ -54,9 +62,9 @@ final class LedgerMetrics
                     .formatted(entry.getKey(), entry.getValue().status().getSequence()));
   }
 
-  private static void addGroup(Scrape scrape, int group, GroupSample sample) {
+  private void addGroup(Scrape scrape, int group, GroupSample sample) {
     LedgerStatus status = sample.status();
-    scrape.setLabels(Labels.of("group", Integer.toString(group)));
+    scrape.setLabels(Labels.of("cluster_id", clusterId, "group", Integer.toString(group)));
     scrape.addGauge("sequence", "The last applied block.", status.getSequence());
     scrape.addGauge("outages", "Resources whose commands are refused.", status.getOutagesCount());
     scrape.addFlag("active", "1 if this shard claims the commands.", sample.role().getIsActive());

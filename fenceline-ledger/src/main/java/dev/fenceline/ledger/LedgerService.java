@@ -59,7 +59,7 @@ public final class LedgerService implements Closeable {
             MonitoringServer.start(
                 NettyNode.getListenAddress(member.host(), member.metricsPort()),
                 service::readSamples,
-                new LedgerMetrics());
+                new LedgerMetrics(directory.getConfig().clusterId()));
       }
       service.node.listen();
       return service;

@@ -2,6 +2,7 @@ package dev.fenceline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.ledger.LedgerMetrics.GroupSample;
 import dev.fenceline.protocol.wire.LedgerRole;
 import dev.fenceline.protocol.wire.LedgerStatus;
@@ -11,7 +12,16 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class LedgerMetricsTest {
-  private final LedgerMetrics metrics = new LedgerMetrics();
+  private final LedgerMetrics metrics = new LedgerMetrics(ByteString.fromHex("ab01"));
+
+  @Test
+  void labelsEverySeriesWithItsCluster() {
+    assertThat(metrics.collectMetrics(Map.of(0, createSample(true, ""))))
+        .isNotEmpty()
+        .allMatch(
+            metric ->
+                "ab01".equals(metric.getDataPoints().getFirst().getLabels().get("cluster_id")));
+  }
 
   @Test
   void isReadyOnlyIfEveryGroupIsHealthy() {

@@ -13,8 +13,11 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves /metrics, /livez and /readyz. Each request reads one status, of type {@code S}. */
 public final class MonitoringServer<S> implements AutoCloseable {
   private static final long STATUS_TIMEOUT_SECONDS = 5;
+  private static final int MAX_QUEUED_SCRAPES = 512;
 
   /** {@code /-/healthy} is the name that Prometheus's own servers give to {@code /livez}. */
   private static final Set<String> PROBE_PATHS = Set.of("/livez", "/-/healthy", "/readyz");
@@ -38,6 +42,16 @@ public final class MonitoringServer<S> implements AutoCloseable {
   private final Supplier<CompletableFuture<S>> statusSource;
   private final Reporter<S> reporter;
   private final HttpServer http;
+
+  /** A reporter may block on a disk, which on a virtual thread would hold a shared carrier. */
+  private final ExecutorService collector =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(MAX_QUEUED_SCRAPES),
+          Thread.ofPlatform().name("metrics").daemon().factory());
 
   private MonitoringServer(
       HttpServer http, Supplier<CompletableFuture<S>> statusSource, Reporter<S> reporter) {
@@ -58,7 +72,7 @@ public final class MonitoringServer<S> implements AutoCloseable {
     }
     var server = new MonitoringServer<>(http, statusSource, reporter);
     PrometheusRegistry registry = new PrometheusRegistry();
-    registry.register((MultiCollector) () -> reporter.collectMetrics(server.awaitStatus()));
+    registry.register((MultiCollector) server::collectMetrics);
     http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     http.createContext("/metrics", new MetricsHandler(registry));
     http.createContext("/", server::answerProbe);
@@ -69,6 +83,14 @@ public final class MonitoringServer<S> implements AutoCloseable {
   @Override
   public void close() {
     http.stop(0);
+    collector.shutdown();
+  }
+
+  private MetricSnapshots collectMetrics() {
+    S status = awaitStatus();
+    return CompletableFuture.supplyAsync(() -> reporter.collectMetrics(status), collector)
+        .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   /** Returns null if the process does not answer in time. */

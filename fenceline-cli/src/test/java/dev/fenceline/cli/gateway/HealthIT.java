@@ -87,8 +87,8 @@ final class HealthIT {
       int metricsPort = cluster.getDirectory().getConfig().getMember(SHARD).metricsPort();
       var shard = new GatewayCaller("http://127.0.0.1:" + metricsPort, "");
       assertThat(shard.getText("/metrics"))
-          .contains(
-              "fenceline_ledger_stalled{group=\"0\"} 1", "fenceline_ledger_stopped{group=\"0\"} 0");
+          .containsPattern("fenceline_ledger_stalled\\{cluster_id=\"\\w+\",group=\"0\"} 1")
+          .containsPattern("fenceline_ledger_stopped\\{cluster_id=\"\\w+\",group=\"0\"} 0");
       assertThat(shard.getText("/livez")).isEqualTo("ok\n");
       assertThatThrownBy(() -> shard.getText("/readyz")).hasMessageContaining("503");
       waitUntilAsserted(

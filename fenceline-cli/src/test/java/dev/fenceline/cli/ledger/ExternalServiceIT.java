@@ -78,7 +78,7 @@ final class ExternalServiceIT extends ScriptedGroupFixture {
     try (InputStream input = metrics.toURL().openStream()) {
       assertThat(input)
           .asString(StandardCharsets.UTF_8)
-          .contains("fenceline_ledger_effects_total{group=\"0\"} 603");
+          .containsPattern("fenceline_ledger_effects_total\\{cluster_id=\"\\w+\",group=\"0\"} 603");
     }
     List<Long> ages = new ArrayList<>();
     operator

@@ -70,6 +70,7 @@ public final class DecisionRoutes {
   public void addRoutes(Router router) {
     router.addRoute("POST", "/v1/decisions/launch", this::launchDecision);
     router.addRoute("POST", "/v1/decisions/commit", this::commitDecision);
+    router.initializeFailureSeries("/v1/decisions/commit");
     router.addRoute("POST", "/v1/decisions/abort", this::abortDecision);
     router.addRoute("POST", "/v1/decisions/add-branch", this::addBranch);
     router.addRoute("POST", "/v1/decisions/withdraw-branch", this::withdrawBranch);

@@ -6,12 +6,12 @@ import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's tokens and TLS certificate, which follow their files while it runs. */
@@ -77,8 +77,7 @@ public final class Credentials implements AutoCloseable {
   /** Starts the thread that reloads the files. */
   public void startPolling() {
     var _ =
-        poller.scheduleWithFixedDelay(
-            this::pollFiles, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(poller, Duration.ofMillis(POLL_INTERVAL_MS), this::pollFiles);
   }
 
   public Tokens getTokens() {

@@ -4,6 +4,7 @@ import dev.fenceline.client.delivery.DeliveryHandler;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.Subscription;
+import dev.fenceline.gateway.credentials.PeriodicTasks;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -48,7 +48,7 @@ final class ConsumerPool implements Upstream {
   ConsumerPool(EventLoop eventLoop, Supplier<EffectConsumer> opener) {
     this.eventLoop = eventLoop;
     this.opener = opener;
-    eventLoop.scheduleWithFixedDelay(this::closeIdleConsumers, 1, 1, TimeUnit.SECONDS);
+    PeriodicTasks.scheduleTask(eventLoop, Duration.ofSeconds(1), this::closeIdleConsumers);
   }
 
   @Override

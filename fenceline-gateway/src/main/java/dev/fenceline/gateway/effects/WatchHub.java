@@ -1,6 +1,7 @@
 package dev.fenceline.gateway.effects;
 
 import dev.fenceline.client.delivery.Position;
+import dev.fenceline.gateway.credentials.PeriodicTasks;
 import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.gateway.http.Response;
 import io.netty.channel.EventLoop;
@@ -53,8 +54,7 @@ final class WatchHub {
   WatchHub(EventLoop eventLoop, Upstream upstream) {
     this.eventLoop = eventLoop;
     this.upstream = upstream;
-    long intervalMs = TICK_INTERVAL.toMillis();
-    eventLoop.scheduleWithFixedDelay(this::onTick, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+    PeriodicTasks.scheduleTask(eventLoop, TICK_INTERVAL, this::onTick);
   }
 
   /** Any thread may call it. Each tick adds the new groups of {@code selection} to the watch. */

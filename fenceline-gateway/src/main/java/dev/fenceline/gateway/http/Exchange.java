@@ -254,10 +254,20 @@ final class Exchange {
           isResponseWritten = true;
           drain.removeExchange(this);
           if (!isKeepAlive) {
-            channel.shutdownOutput();
+            closeOutput();
           }
           finishIfComplete();
         });
+  }
+
+  /** TLS requires a {@code close_notify} first, which {@code shutdownOutput} does not send. */
+  private void closeOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      channel.shutdownOutput();
+    } else {
+      tls.closeOutbound().addListener(_ -> channel.shutdownOutput());
+    }
   }
 
   private void cancelResponse() {

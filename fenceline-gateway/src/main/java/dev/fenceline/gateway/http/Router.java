@@ -1,5 +1,6 @@
 package dev.fenceline.gateway.http;
 
+import dev.fenceline.gateway.credentials.PeriodicTasks;
 import dev.fenceline.gateway.http.Tokens.Access;
 import dev.fenceline.gateway.http.Tokens.Token;
 import dev.fenceline.protocol.Names;
@@ -7,12 +8,12 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,13 @@ public final class Router {
   /** In {@code template}, {@code {name}} matches one segment. */
   public void addRoute(String method, String template, Access access, Handler handler) {
     routes.add(new Route(method, template, compileTemplate(template), access, handler));
+  }
+
+  /** Exports zero counts for a route's failures. Prometheus ignores a series' first value. */
+  public void initializeFailureSeries(String template) {
+    for (String status : List.of("429", "500", "502", "503", "504", "507")) {
+      durations.initLabelValues(template, status);
+    }
   }
 
   /** Adds a GET route that needs no token. It must reveal nothing about the cluster. */
@@ -200,7 +208,7 @@ public final class Router {
                 }
               };
           Future<?> check =
-              events.eventLoop().scheduleWithFixedDelay(checkToken, 1, 1, TimeUnit.SECONDS);
+              PeriodicTasks.scheduleTask(events.eventLoop(), Duration.ofSeconds(1), checkToken);
           stream.addCloseListener(() -> check.cancel(false));
           events.producer().accept(stream);
         });

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -39,11 +40,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
@@ -280,6 +285,12 @@ class HttpServerTest {
 
   @Test
   void sendsResponsesFromFilesAndPipelinedOnesOverTls(@TempDir Path directory) throws Exception {
+    enableTls(directory);
+
+    checkResponsesFromFiles();
+  }
+
+  private void enableTls(Path directory) throws IOException, InterruptedException {
     tlsContext = TestCertificates.createContext(directory);
     var clientContext =
         (JdkSslContext)
@@ -288,8 +299,57 @@ class HttpServerTest {
                 .trustManager(directory.resolve("tls.crt").toFile())
                 .build();
     socketFactory = clientContext.context().getSocketFactory();
+  }
 
-    checkResponsesFromFiles();
+  @Test
+  @ExpectedToFail(
+      value = "Handshakes run on the thread that serves commits",
+      withExceptions = SocketTimeoutException.class)
+  void completesAHandshakeWhileTheRequestThreadIsBusy(@TempDir Path directory) throws Exception {
+    enableTls(directory);
+    var release = new CompletableFuture<Void>();
+    try (var socket =
+        (SSLSocket)
+            socketFactory.createSocket(
+                InetAddress.getLoopbackAddress(), server.getAddress().getPort())) {
+      // Connections are accepted in order, so the server has accepted the first after this answer.
+      readToEnd(sendText(LAST_REQUEST));
+      var isBusy = new CompletableFuture<Void>();
+      eventLoops.execute(
+          () -> {
+            isBusy.complete(null);
+            release.join();
+          });
+      isBusy.join();
+      socket.setSoTimeout(2_000);
+
+      socket.startHandshake();
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  /** OpenSSL, unlike the JDK, fails at an end of the connection without {@code close_notify}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-tls1_2", "-tls1_3"})
+  void endsATlsResponseWithCloseNotify(String version, @TempDir Path directory) throws Exception {
+    tlsContext = TestCertificates.createContext(directory);
+    Process client =
+        new ProcessBuilder(
+                "openssl",
+                "s_client",
+                "-quiet",
+                "-msg",
+                version,
+                "-connect",
+                "127.0.0.1:" + server.getAddress().getPort())
+            .redirectErrorStream(true)
+            .redirectInput(Files.writeString(directory.resolve("request"), LAST_REQUEST).toFile())
+            .start();
+
+    assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII))
+        .contains("alive")
+        .containsPattern("<<< .* close_notify");
   }
 
   @Test
