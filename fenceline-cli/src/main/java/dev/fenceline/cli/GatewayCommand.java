@@ -6,6 +6,7 @@ import dev.fenceline.gateway.credentials.Credentials;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -41,8 +42,16 @@ final class GatewayCommand implements Callable<Integer> {
       defaultValue = "${env:FENCELINE_GATEWAY_LISTEN}",
       description =
           "The address to listen on. Default: $FENCELINE_GATEWAY_LISTEN, or loopback. Any other"
-              + " needs TLS to keep the tokens secret.")
+              + " needs --tls-certificate or --allow-plain-http.")
   @Nullable String listenHost;
+
+  @Option(
+      names = "--allow-plain-http",
+      defaultValue = "${env:FENCELINE_GATEWAY_ALLOW_PLAIN_HTTP:-false}",
+      description =
+          "Accept tokens without TLS from other hosts, as on an encrypted network. Default:"
+              + " $FENCELINE_GATEWAY_ALLOW_PLAIN_HTTP, or false.")
+  boolean allowsPlainHttp;
 
   @Option(
       names = "--tokens",
@@ -83,13 +92,21 @@ final class GatewayCommand implements Callable<Integer> {
     if (keyFile != null && certificateFile == null) {
       throw new ParameterException(spec.commandLine(), "--tls-key needs --tls-certificate");
     }
+    String host =
+        Objects.requireNonNullElse(
+            listenHost, LocalCluster.getGatewayHost(directory.getConfig(), coordinator));
+    if (certificateFile == null
+        && !allowsPlainHttp
+        && !InetAddress.getByName(host).isLoopbackAddress()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--listen=%s would accept tokens in plain text from other hosts; pass --tls-certificate, or on an encrypted network --allow-plain-http"
+              .formatted(host));
+    }
     ProcessFile.acquire(directory, coordinator);
     if (certificateFile != null) {
       ProcessFile.markTls(directory, coordinator);
     }
-    String host =
-        Objects.requireNonNullElse(
-            listenHost, LocalCluster.getGatewayHost(directory.getConfig(), coordinator));
     var gateway =
         new Gateway(
             directory,

@@ -14,6 +14,7 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Restore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -39,7 +40,14 @@ public final class ReceiptDownload {
   public static String saveReceipts(
       ClusterDirectory directory, Principal principal, int group, Duration timeout)
       throws IOException, InterruptedException {
-    var file = new ReceiptFile(directory, group);
+    return saveReceipts(directory, principal, group, directory.getRoot(), timeout);
+  }
+
+  /** Saves into the receipts directory under {@code outputRoot}. */
+  public static String saveReceipts(
+      ClusterDirectory directory, Principal principal, int group, Path outputRoot, Duration timeout)
+      throws IOException, InterruptedException {
+    var file = new ReceiptFile(directory.getBundle(outputRoot), group);
     try (var _ = file.acquireLock(timeout);
         EffectConsumer consumer = NettyClients.openConsumer(directory, principal, _ -> {})) {
       Position head = consumer.readCertifiedHead(group, timeout).join();

@@ -81,6 +81,6 @@ public final class GroupBundles {
   }
 
   private ClusterDirectory getBundle(String host) {
-    return ClusterDirectory.ofConfig(getRoot().resolve(host), directory.getConfig());
+    return directory.getBundle(getRoot().resolve(host));
   }
 }

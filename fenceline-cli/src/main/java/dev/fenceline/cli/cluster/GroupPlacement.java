@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class GroupPlacement {
     String standbyHost = ClusterLayout.LOOPBACK_HOST;
     Map<String, String> sites = Map.of();
     if (hostFile != null) {
-      HostList hosts = HostList.readFile(hostFile);
+      HostList hosts = placement.addRecordedSites(HostList.readFile(hostFile));
       sites = hosts.sites();
       Map<Principal, String> placed =
           new ReplicaPlacement(placement.sortByLoad(hosts.replicaHosts()), hosts::getSite)
@@ -119,6 +120,13 @@ public final class GroupPlacement {
         principal, new Member(ByteString.EMPTY, spelling, ports[0], ports[1], Set.of(), groups));
   }
 
+  private HostList addRecordedSites(HostList hosts) {
+    Map<String, String> sites = new HashMap<>();
+    Stream.concat(hosts.replicaHosts().stream(), hosts.ledgerHosts().stream())
+        .forEach(host -> sites.put(host, findSite(host, hosts.sites())));
+    return new HostList(hosts.replicaHosts(), hosts.coordinatorHosts(), hosts.ledgerHosts(), sites);
+  }
+
   /** A host keeps the site of its other members unless the host list names one. */
   private String findSite(String host, Map<String, String> listedSites) {
     return Stream.concat(
@@ -127,7 +135,7 @@ public final class GroupPlacement {
                 .map(Map.Entry::getValue),
             streamMembers(host).map(Member::site))
         .findFirst()
-        .orElseThrow();
+        .orElse(Sites.UNKNOWN);
   }
 
   private int findLowestPort() {

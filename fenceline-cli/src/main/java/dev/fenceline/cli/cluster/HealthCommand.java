@@ -8,6 +8,7 @@ import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -43,10 +44,12 @@ final class HealthCommand implements Callable<Integer> {
     }
     ClusterDirectory directory = directoryOption.open();
     List<String> alarms =
-        HealthCheck.checkCluster(
-            directory,
-            principalOption.selectPrincipal(directory),
-            Duration.ofSeconds(timeoutSeconds));
+        new ArrayList<>(
+            HealthCheck.checkCluster(
+                directory,
+                principalOption.selectPrincipal(directory),
+                Duration.ofSeconds(timeoutSeconds)));
+    alarms.addAll(KeptKeys.listAlarms(directory));
     PrintWriter output = spec.commandLine().getOut();
     if (isJson) {
       ObjectNode json = Json.MAPPER.createObjectNode().put("is_healthy", alarms.isEmpty());

@@ -146,8 +146,7 @@ record HostReplacement(
   Path writeBundle(ClusterDirectory directory) throws IOException {
     ClusterConfig config = directory.getConfig();
     ClusterDirectory bundle =
-        ClusterDirectory.ofConfig(
-            ClusterDirectory.getBundleRoot(directory.getRoot()).resolve(newHost), config);
+        directory.getBundle(ClusterDirectory.getBundleRoot(directory.getRoot()).resolve(newHost));
     if (Files.exists(bundle.getClusterFile()) && members.stream().allMatch(bundle::hasKeys)) {
       return bundle.getRoot();
     }

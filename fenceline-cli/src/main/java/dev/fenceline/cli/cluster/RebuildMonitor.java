@@ -2,6 +2,7 @@ package dev.fenceline.cli.cluster;
 
 import dev.fenceline.admin.audit.ReplicaProbe;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -86,11 +87,11 @@ final class RebuildMonitor implements AutoCloseable {
     for (Principal principal : replacement.members()) {
       ClusterConfig.Member member = config.getMember(principal);
       String cause;
-      if (member.port() == 0) {
+      if (!canObserve(config, principal)) {
         continue;
       } else if (principal.role() == Principal.Role.REPLICA) {
         cause = describeReplica(principal, statuses);
-      } else if (!isConnected(principal, statuses)) {
+      } else if (!isConnected(principal, statuses) && listsConnections(config)) {
         cause = NOT_RUNNING;
       } else {
         cause = member.metricsPort() == 0 ? "" : readShardCause(member);
@@ -102,7 +103,8 @@ final class RebuildMonitor implements AutoCloseable {
   }
 
   private Map<Principal, ReplicaStatus> readStatuses(ClusterConfig config) {
-    var request = StatusRequest.newBuilder().setIncludePeerVersions(hasClients()).build();
+    var request =
+        StatusRequest.newBuilder().setIncludePeerVersions(listsConnections(config)).build();
     Map<Principal, ReplicaStatus> statuses = new ConcurrentHashMap<>();
     CompletableFuture.allOf(
             config.getPrincipals(Principal.Role.REPLICA).stream()
@@ -118,9 +120,18 @@ final class RebuildMonitor implements AutoCloseable {
     return statuses;
   }
 
-  /** Only a gateway or a shard needs {@code peer_versions}, which release 0.2.0 lacks. */
-  private boolean hasClients() {
-    return replacement.listReplicas().size() < replacement.members().size();
+  /** Returns false for a program without a port, and if nothing can report the member's start. */
+  static boolean canObserve(ClusterConfig config, Principal principal) {
+    ClusterConfig.Member member = config.getMember(principal);
+    return member.port() != 0
+        && (principal.role() == Principal.Role.REPLICA
+            || member.metricsPort() != 0
+            || listsConnections(config));
+  }
+
+  /** Under version 3, a replica may run release 0.2.0, which lacks {@code peer_versions}. */
+  private static boolean listsConnections(ClusterConfig config) {
+    return config.getProtocolVersion() != ProtocolVersion.V3;
   }
 
   static String describeReplica(Principal replica, Map<Principal, ReplicaStatus> statuses) {
@@ -173,8 +184,7 @@ final class RebuildMonitor implements AutoCloseable {
               HttpResponse.BodyHandlers.ofString());
       return response.statusCode() == 200 ? "" : "not ready: " + response.body().strip();
     } catch (IOException | URISyntaxException _) {
-      return "connected, but /readyz on metrics_port=%d does not answer"
-          .formatted(shard.metricsPort());
+      return "/readyz on metrics_port=%d does not answer".formatted(shard.metricsPort());
     }
   }
 

@@ -118,7 +118,11 @@ final class ReplaceHostCommand implements Callable<Integer> {
       replacement = moveMembers(session);
       directory = session.getDirectory();
     }
-    if (!keepsKeys) {
+    if (keepsKeys) {
+      printLine(
+          "%s still has valid keys. Once the groups commit, run `fenceline member rotate` for each of %s. `cluster health` fails until then."
+              .formatted(oldHost, replacement.members()));
+    } else {
       for (Principal replica : replacement.listReplicas()) {
         printLine(
             ReceiptDownload.saveReceipts(
@@ -319,6 +323,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
     ClusterConfig config = session.getConfig();
     ClusterConfig.Member entry = replacement.createEntry(config, member);
     if (keepsKeys) {
+      KeptKeys.addKey(session.getDirectory(), member);
       session.publishChange(MembershipChanges.createMemberChange(config, member, entry), null);
     } else {
       session.ignoreReplica(member);
@@ -358,6 +363,10 @@ final class ReplaceHostCommand implements Callable<Integer> {
       if (directory.getConfig().getMember(member).port() == 0) {
         printLine(
             "%s has no process of its own: start your program with the new bundle."
+                .formatted(member));
+      } else if (!RebuildMonitor.canObserve(directory.getConfig(), member)) {
+        printLine(
+            "Not waiting for %s, whose start no replica of release 0.2.0 reports: check it on its host."
                 .formatted(member));
       }
     }

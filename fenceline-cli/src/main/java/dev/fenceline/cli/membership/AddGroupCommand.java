@@ -5,6 +5,7 @@ import dev.fenceline.cli.cluster.FreePorts;
 import dev.fenceline.cli.cluster.GroupBundles;
 import dev.fenceline.cli.cluster.GroupPlacement;
 import dev.fenceline.cli.cluster.ReplacedHosts;
+import dev.fenceline.cli.cluster.Sites;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -87,6 +88,9 @@ public final class AddGroupCommand extends ChangeCommand {
   @Override
   void finishChanges(OperatorSession session) {
     int group = session.getConfig().groupCount() - 1;
+    if (hostFile != null) {
+      printLine(Sites.describeTolerance(session.getConfig()));
+    }
     Path bundleRoot = new GroupBundles(session.getDirectory()).getRoot();
     printLine(
         Files.isDirectory(bundleRoot)

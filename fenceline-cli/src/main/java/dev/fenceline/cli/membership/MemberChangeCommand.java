@@ -39,8 +39,7 @@ abstract class MemberChangeCommand extends ChangeCommand {
   /** Writes a cluster directory with only the cluster file and the member's new keys. */
   final ClusterDirectory writeBundle(ClusterDirectory directory) throws IOException {
     ClusterDirectory bundle =
-        ClusterDirectory.ofConfig(
-            directory.getRoot().resolve("members").resolve(memberName), directory.getConfig());
+        directory.getBundle(directory.getRoot().resolve("members").resolve(memberName));
     deleteUnusedJournals(bundle.getRoot());
     DurableFiles.deleteRecursively(bundle.getKeyDirectory());
     directory.copyKeys(bundle, List.of(getMember()));

@@ -144,6 +144,19 @@ final class MoveZoneCommand extends ZoneTransferCommand {
     return move;
   }
 
+  /** Throws if a later one of {@code moves} has moved a zone of {@code completed} again. */
+  static void checkLatestMove(ZoneMove completed, List<ZoneMove> moves) throws IOException {
+    for (ZoneMove later : moves.reversed()) {
+      if (later.id() > completed.id()
+          && later.state() == ZoneMove.State.COMPLETED
+          && later.overlapsSelector(completed.selector())) {
+        throw new IOException(
+            "no move of %s is open. The last one has moved %s from group=%d to group=%d"
+                .formatted(completed.selector(), later.selector(), later.source(), later.target()));
+      }
+    }
+  }
+
   private void cancelMove(ClusterConfig config, ZoneMover mover, @Nullable ZoneMove open)
       throws IOException {
     ZoneMove move;
@@ -157,6 +170,8 @@ final class MoveZoneCommand extends ZoneTransferCommand {
               .orElseThrow(() -> new IOException(selector + " has no such move"));
       if (move.state() == ZoneMove.State.CANCELLED) {
         mover.purgeCopy(move, List.of());
+      } else {
+        checkLatestMove(move, config.log().listZoneMoves());
       }
     }
     if (move.state() == ZoneMove.State.COMPLETED) {

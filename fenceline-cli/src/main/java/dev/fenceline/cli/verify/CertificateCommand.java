@@ -31,6 +31,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -183,7 +184,12 @@ public final class CertificateCommand {
               names = "--consumer",
               paramLabel = "I",
               description = "Use this consumer's keys, and by default save only its groups.")
-          @Nullable Integer consumerIndex)
+          @Nullable Integer consumerIndex,
+      @Option(
+              names = "--repository",
+              paramLabel = "PATH",
+              description = "Extend PATH/receipts instead, on a volume that outlives this host.")
+          @Nullable Path repository)
       throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.open();
     Principal principal = principalOption.selectPrincipal(directory);
@@ -197,7 +203,13 @@ public final class CertificateCommand {
       try {
         spec.commandLine()
             .getOut()
-            .println(ReceiptDownload.saveReceipts(directory, principal, group, PAGE_TIMEOUT));
+            .println(
+                ReceiptDownload.saveReceipts(
+                    directory,
+                    principal,
+                    group,
+                    Objects.requireNonNullElse(repository, directory.getRoot()),
+                    PAGE_TIMEOUT));
       } catch (IOException | CompletionException exception) {
         spec.commandLine()
             .getErr()

@@ -11,6 +11,7 @@ import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterLayout;
+import dev.fenceline.protocol.crypto.Ed25519Keyring;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.DataDirectory;
 import java.io.IOException;
@@ -236,6 +237,35 @@ class InitCommandTest {
     assertThat(bundle.getConfig().getMember(Principal.ofReplica(0, 0)).host())
         .isEqualTo("127.0.0.99");
     assertThat(bundle.getConfig().getGeneration()).isPositive();
+    checkAlarmUntilKeyIsReplaced(Principal.ofReplica(0, 0));
+  }
+
+  private void checkAlarmUntilKeyIsReplaced(Principal member) {
+    String remedy = "member rotate " + member;
+    assertThat(runCommand("cluster", "health", "--directory", root, "--timeout-seconds=1").output())
+        .contains(remedy);
+    ClusterDirectory directory = ClusterDirectory.open(root);
+    var members = new HashMap<>(directory.getConfig().members());
+    members.put(
+        member,
+        directory
+            .getConfig()
+            .getMember(member)
+            .withPublicKey(
+                Ed25519Keyring.encodePublicKey(Ed25519Keyring.generateKeyPair().getPublic())));
+    assertThat(
+            KeptKeys.listAlarms(directory.withConfig(directory.getConfig().withMembers(members))))
+        .noneMatch(alarm -> alarm.contains(remedy));
+  }
+
+  @Test
+  void refusesAGatewayWithoutTlsOnAnExternalAddress() {
+    initialize().getOutput();
+
+    // No host has this documentation address, so nothing can listen on it.
+    Object[] command = {"gateway", "--directory", root, "--listen=192.0.2.1"};
+
+    assertThat(runCommand(command).errors()).contains("would accept tokens in plain text");
   }
 
   @Test

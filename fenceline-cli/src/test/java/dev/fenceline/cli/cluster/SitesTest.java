@@ -15,6 +15,9 @@ import dev.fenceline.protocol.wire.SignedChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +82,34 @@ class SitesTest {
     assertThat(Sites.selectSite(config, member, "spare", "East")).isEqualTo("east");
     assertThatThrownBy(() -> Sites.selectSite(config, member, "host-6", "a"))
         .hasMessageContaining("is in site d");
+  }
+
+  @Test
+  void placesAnAddedGroupByTheRecordedSitesOfAListWithoutSites() throws IOException {
+    ClusterConfig config = initialize("aaaabbccd").getConfig();
+    Path hostFile =
+        Files.write(
+            root.resolve("names.txt"),
+            IntStream.range(0, 9).mapToObj(index -> "host-" + index).toList());
+    // The coordinator's entry records the site of a third host in site a.
+    var members = new HashMap<>(config.members());
+    String freeHost =
+        IntStream.range(0, 4)
+            .mapToObj(index -> "host-" + index)
+            .filter(host -> HostReplacement.listMembers(config, host).isEmpty())
+            .findFirst()
+            .orElseThrow();
+    members.compute(
+        Principal.ofCoordinator(0),
+        (_, member) -> member.withAddress(freeHost, 0, 0).withSite("a"));
+
+    Map<String, Long> countsBySite =
+        GroupPlacement.placeMembers(config.withMembers(members), hostFile, 0).entrySet().stream()
+            .filter(entry -> entry.getKey().isReplicaOf(1))
+            .collect(
+                Collectors.groupingBy(entry -> entry.getValue().site(), Collectors.counting()));
+
+    assertThat(countsBySite).allSatisfy((_, count) -> assertThat(count).isLessThanOrEqualTo(2));
   }
 
   @Test

@@ -111,6 +111,23 @@ class ReceiptFileIT extends ScriptedReplicasFixture {
   }
 
   @Test
+  void linksACertificateWithTheRepositoryAfterTheHostAndTheGroupHaveLostItsReceipt()
+      throws Exception {
+    Path repository = root.resolve("repository");
+    for (int sequence = 2; sequence <= 4; sequence += 2) {
+      IntStream.range(0, 2).forEach(_ -> group.appendBlock());
+      runOnCluster("certificate", "save-receipts", "--repository", repository).getOutput();
+      pruneBlocks(sequence - 1);
+    }
+    var file = new ReceiptFile(directory.withConfig(pinReceipt(4)), 0);
+    assertThat(file.getPath()).doesNotExist();
+
+    runOnCluster("certificate", "import-receipts", repository.resolve("receipts")).getOutput();
+
+    assertThat(file.linksToPin(group.getBlock(1).receiptBytes())).isTrue();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Without receipts, 3 retired keys and 2 faulty members could have signed it",
       withExceptions = AssertionError.class)

@@ -37,11 +37,14 @@ public final class ClusterDirectory {
   }
 
   /**
-   * Reads the cluster file and the learned changes. Throws {@link ConfigException} if either is
-   * invalid.
+   * Reads the cluster file, the host's settings and the learned changes. Throws {@link
+   * ConfigException} if any is invalid.
    */
   public static ClusterDirectory open(Path root) {
-    return ofConfig(root, ClusterFileReader.readFile(getClusterFile(root)))
+    ClusterConfig fileConfig = ClusterFileReader.readFile(getClusterFile(root));
+    return ofConfig(root, fileConfig)
+        .withConfig(
+            ClusterFileReader.applyHostSettings(fileConfig, root.resolve("host-settings.json")))
         .loadBundledChanges()
         .loadLearnedChanges();
   }
@@ -54,6 +57,11 @@ public final class ClusterDirectory {
   /** Returns the paths under {@code root} for {@code config}, without reading anything. */
   public static ClusterDirectory ofConfig(Path root, ClusterConfig config) {
     return new ClusterDirectory(root, root.resolve("data"), root.resolve("logs"), config, config);
+  }
+
+  /** Returns the paths of a bundle under {@code bundleRoot}, without this host's settings. */
+  public ClusterDirectory getBundle(Path bundleRoot) {
+    return ofConfig(bundleRoot, config.withSettings(fileConfig.settings()));
   }
 
   public ClusterDirectory withDataRoot(Path newDataRoot) {
@@ -145,8 +153,10 @@ public final class ClusterDirectory {
     return lock;
   }
 
+  /** The host's own settings stay out of the file. */
   public void saveClusterFile() throws IOException {
-    ConfigFiles.writePublicFile(getClusterFile(), ClusterFileWriter.formatFile(config));
+    ConfigFiles.writePublicFile(
+        getClusterFile(), ClusterFileWriter.formatFile(config.withSettings(fileConfig.settings())));
   }
 
   /** Returns the file of the changes that the host has learned. No backup or restore touches it. */

@@ -59,6 +59,25 @@ public final class ClusterFileReader {
     }
   }
 
+  /** Returns {@code config} with the overrides in {@code file}, if that exists. */
+  static ClusterConfig applyHostSettings(ClusterConfig config, Path file) {
+    try {
+      ConfigNode root = ConfigNode.parseFile(file);
+      Map<Setting, Long> settings = new HashMap<>(config.settings());
+      settings.putAll(readSettings(root));
+      for (ConfigNode field : root.getFields()) {
+        if (field.parseWith(() -> Setting.parseKey(field.getKey())).isReplicated()) {
+          throw field.createError(field.getKey() + " is replicated, so no host can override it");
+        }
+      }
+      return config.withSettings(Map.copyOf(settings));
+    } catch (NoSuchFileException exception) {
+      return config;
+    } catch (IOException exception) {
+      throw new ConfigException("cannot read " + file + ": " + exception);
+    }
+  }
+
   /** Returns {@code host} if it has the form of a host name or an IP address. */
   public static String checkHost(String host) {
     if (!HOST.matcher(host).matches()

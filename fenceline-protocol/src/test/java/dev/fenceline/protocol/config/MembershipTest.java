@@ -234,6 +234,34 @@ class MembershipTest {
     assertThat(directory.reloadFiles().getConfig()).isEqualTo(membership.getConfig());
   }
 
+  @Test
+  void keepsAHostSettingWhenABundleIsInstalledAndCopiesItToNoBundle() throws IOException {
+    Files.writeString(getHostSettingsFile(), "{\"direct_confirmations\": 1}");
+    replaceKey(0, 100);
+
+    directory.withConfig(membership.getConfig()).saveBundleFiles(Principal.ofReplica(0, 0));
+
+    ClusterDirectory host = directory.reloadFiles();
+    assertThat(host.getConfig().getSetting(Setting.DIRECT_CONFIRMATIONS)).isOne();
+    ClusterDirectory bundle = host.getBundle(host.getRoot().resolve("bundle"));
+    bundle.saveBundleFiles(COORDINATOR);
+    host.saveClusterFile();
+    assertThat(List.of(bundle.getClusterFile(), host.getClusterFile()))
+        .allSatisfy(file -> assertThat(file).content().doesNotContain("direct_confirmations"));
+  }
+
+  @Test
+  void refusesAHostSettingThatIsReplicated() throws IOException {
+    Files.writeString(getHostSettingsFile(), "{\"retention_seconds\": 1}");
+
+    assertThatThrownBy(directory::reloadFiles)
+        .hasMessageContainingAll("host-settings.json", "retention_seconds is replicated");
+  }
+
+  private Path getHostSettingsFile() {
+    return directory.getRoot().resolve("host-settings.json");
+  }
+
   private void replaceKey(int index, long startEpoch) {
     Principal replica = Principal.ofReplica(0, index);
     MembershipChange.Builder change =
