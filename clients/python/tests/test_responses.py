@@ -10,6 +10,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import cast
 from unittest import mock
 
 from fenceline import (
@@ -181,6 +182,11 @@ class ResponseTest(unittest.TestCase):
                 client.compensate(decision)
             with self.assertRaisesRegex(FencelineError, "BAD_RESPONSE"):
                 client.look_up_decision(decision)
+
+    def test_accepts_the_unix_seconds_of_a_date_that_was_sent_as_text(self) -> None:
+        decision = DecisionId(DECISION.home, DECISION.name, cast(int, "1970-01-02"))
+        client = self.create_client(self.start_server(COMMITTED))
+        self.assertEqual(client.commit(decision, BRANCHES).decision.date, 86_400)
 
     def test_reports_an_unrecorded_compensation_after_a_lost_response_as_unknown(self) -> None:
         for status in ("INFEASIBLE", "NOT_COMMITTED", "NOTHING_TO_REVERSE"):

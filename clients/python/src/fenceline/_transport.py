@@ -114,7 +114,10 @@ class Attempt:
     def _check_decision(self, request: Mapping[str, object], response: JsonObject) -> JsonObject:
         """Returns response, unless it names another decision than request."""
         decision = (response.get("compensation") or response).get("decision")
-        expected = {key: request[key] for key in ("home", "name", "date") if key in request}
+        expected = {key: request[key] for key in ("home", "name") if key in request}
+        # The gateway also accepts a date as text, but answers with Unix seconds.
+        if isinstance(request.get("date"), int):
+            expected["date"] = request["date"]
         if decision is not None and any(decision[key] != expected[key] for key in expected):
             # The connection may be one response behind.
             self.transport.close_connections()

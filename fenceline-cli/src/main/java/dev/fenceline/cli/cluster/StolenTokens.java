@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ConfigException;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +14,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Revokes the named gateway tokens that a compromised host has held. */
@@ -21,8 +24,8 @@ public final class StolenTokens {
   private StolenTokens() {}
 
   /**
-   * Removes the named tokens of {@code compromised} from every token file of {@code directory}, so
-   * that no later bundle has them. {@code output} gets the steps that remain for the operator.
+   * Removes the named tokens of {@code compromised} from {@code directory} and its bundles, so that
+   * no installation has them. {@code output} gets the steps that remain for the operator.
    */
   public static void revokeTokens(
       ClusterDirectory directory, List<Principal> compromised, Consumer<String> output)
@@ -31,18 +34,21 @@ public final class StolenTokens {
     if (owners.isEmpty()) {
       return;
     }
+    List<ClusterDirectory> copies = listCopies(directory);
     Set<String> secrets = new HashSet<>();
     for (Principal owner : owners) {
-      readTokens(directory, owner).forEach(entry -> secrets.add(entry.path("token").asText()));
+      for (ClusterDirectory copy : copies) {
+        readTokens(copy, owner).forEach(entry -> secrets.add(entry.path("token").asText()));
+      }
     }
     // The owners' files come last, since a repetition after a crash reads the secrets from them.
     for (Principal other : directory.getConfig().members().keySet()) {
       if (isCoordinator(other) && !owners.contains(other)) {
-        List<String> names = removeSecrets(directory, other, secrets);
+        Set<String> names = removeSecrets(copies, other, secrets);
         if (!names.isEmpty()) {
           output.accept(
-              "The gateway of %s accepts the stolen tokens %s until you copy %s to its host."
-                  .formatted(other, names, directory.getNamedTokensFile(other)));
+              "The gateway of %s accepts the stolen tokens %s until you remove them on its host."
+                  .formatted(other, names));
         }
       }
     }
@@ -50,30 +56,48 @@ public final class StolenTokens {
       output.accept(
           "Revoked the named tokens %s of %s. Create new ones in %s, and on any gateway that shared a token with the compromised host."
               .formatted(
-                  removeSecrets(directory, owner, secrets),
+                  removeSecrets(copies, owner, secrets),
                   owner,
                   directory.getNamedTokensFile(owner)));
     }
   }
 
-  /** Returns the names of the removed tokens. The file keeps its owner and permissions. */
-  private static List<String> removeSecrets(
-      ClusterDirectory directory, Principal coordinator, Set<String> secrets) throws IOException {
-    ObjectNode tokens = readTokens(directory, coordinator);
-    List<String> names = new ArrayList<>();
-    for (var entry : tokens.properties()) {
-      if (secrets.contains(entry.getValue().path("token").asText())) {
-        names.add(entry.getKey());
+  /** Returns {@code directory} and the bundles of its hosts and members. */
+  private static List<ClusterDirectory> listCopies(ClusterDirectory directory) throws IOException {
+    List<ClusterDirectory> copies = new ArrayList<>(List.of(directory));
+    Path root = directory.getRoot();
+    for (Path parent : List.of(ClusterDirectory.getBundleRoot(root), root.resolve("members"))) {
+      if (Files.isDirectory(parent)) {
+        DurableFiles.listFiles(parent)
+            .forEach(
+                bundle -> copies.add(ClusterDirectory.ofConfig(bundle, directory.getConfig())));
       }
     }
-    if (!names.isEmpty()) {
-      Files.writeString(
-          directory.getNamedTokensFile(coordinator),
-          tokens.remove(names) + "\n",
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
+    return copies;
+  }
+
+  /** Returns the names of the removed tokens. Each file keeps its owner and permissions. */
+  private static Set<String> removeSecrets(
+      List<ClusterDirectory> copies, Principal coordinator, Set<String> secrets)
+      throws IOException {
+    Set<String> allNames = new TreeSet<>();
+    for (ClusterDirectory copy : copies) {
+      ObjectNode tokens = readTokens(copy, coordinator);
+      List<String> names =
+          tokens.properties().stream()
+              .filter(entry -> secrets.contains(entry.getValue().path("token").asText()))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!names.isEmpty()) {
+        Files.writeString(
+            copy.getNamedTokensFile(coordinator),
+            tokens.remove(names) + "\n",
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.SYNC);
+      }
+      allNames.addAll(names);
     }
-    return names;
+    return allNames;
   }
 
   private static ObjectNode readTokens(ClusterDirectory directory, Principal coordinator)

@@ -123,6 +123,9 @@ class ReplaceHostIT {
     Files.writeString(operator.getNamedTokensFile(Principal.ofCoordinator(0)), "{" + stolen + "}");
     Files.writeString(peerFile, "{" + stolen + "," + stolen.replace("stolen", "own") + "}");
 
+    ClusterDirectory peerBundle = ClusterDirectory.ofConfig(getBundle(PLANNER_HOST), readConfig());
+    operator.copyKeys(peerBundle, List.of(Principal.ofCoordinator(1)));
+
     assertThat(completeReplacement(GATEWAY_HOST, GATEWAY_HOST, "--discard-data"))
         .contains("coordinator-0: ready", "coordinator-1 accepts the stolen tokens [stolen]")
         .doesNotContain("0123456789abcdef");
@@ -130,6 +133,8 @@ class ReplaceHostIT {
         hosts.get(GATEWAY_HOST).getDirectory().getNamedTokensFile(Principal.ofCoordinator(0));
     assertThat(installedFile).hasContent("{}");
     assertThat(peerFile).content().contains("own-0123456789abcdef").doesNotContain("stolen");
+    assertThat(peerBundle.getNamedTokensFile(Principal.ofCoordinator(1)))
+        .hasSameTextualContentAs(peerFile);
   }
 
   private void checkGroupAdditionRefusesReplacedHosts(String... replacedHosts) throws IOException {
