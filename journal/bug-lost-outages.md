@@ -13,4 +13,4 @@ A deadline in the request was rejected: it needs comparable clocks, and an inter
 
 **Cost.** A sole shard had room for 65,536 outages, and now for about 1,000. An outage change takes one more round trip to the shard.
 
-**Tests.** `LedgerFailoverIT.confirmsOnlyOutagesThatTheGroupCanStore` and `ignoresASetUpThatArrivesAfterALaterSetDown`. `models/shard_outages.pml` was written after the code. The simulator runs no shard.
+**Tests.** `RestoredStandbyIT.recoversASoleShardUnattendedOnlyOnceItsOutagesAreStoredAgain`, `LedgerFailoverIT.confirmsOnlyOutagesThatTheGroupCanStore` and `ignoresASetUpThatArrivesAfterALaterSetDown`. `models/shard_outages.pml` was written after the code. The simulator runs no shard.

@@ -2,6 +2,7 @@ package dev.fenceline.cli.ledger;
 
 import static dev.fenceline.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.fenceline.cli.CommandResult;
@@ -10,18 +11,24 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ClusterDirectory;
+import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.ResourceQuery;
 import dev.fenceline.server.storage.backup.BackupManifest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +127,46 @@ final class RestoredStandbyIT {
         assertThat(ledger.readResource(query).join().getBalance()).isEqualTo(123);
         assertThat(ledger.readStatus(0).join().getViolationsList()).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void recoversASoleShardUnattendedOnlyOnceItsOutagesAreStoredAgain(@TempDir Path backups)
+      throws Exception {
+    Principal shard = Principal.ofConsumer(0);
+    try (var cluster =
+        LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L))) {
+      ClusterDirectory directory = cluster.getDirectory();
+      cluster.startWithoutGateway();
+      assertThat(commitAndAwaitCommand("kept")).isEqualTo(CommandState.COMMAND_EXECUTED);
+      Path backup = backups.resolve("backup");
+      runCommand("backup", "--directory", root, "--group=0", "--output", backup).getOutput();
+      cluster.stopMember(shard);
+      restoreGroup(cluster, backup);
+
+      Path journal = directory.getDataDirectory(shard).resolve("group-0");
+      Path saved = Files.move(journal, backups.resolve("journal"));
+      ReplacedShard.writeMarker(directory, shard);
+      assertThatThrownBy(() -> ReplacedShard.recoverIfMarked(directory, shard))
+          .hasMessageContaining("has no list of the resources that are down");
+      Files.move(saved, journal);
+      recoverFirstShard().getOutput();
+      cluster.start(List.of(shard));
+      acceptRestore();
+      try (var consumer = NettyClients.openConsumer(directory, shard, _ -> {})) {
+        var read = FailoverUpdate.newBuilder().setSharedConsumer(CommandCursors.LEDGER_CONSUMER);
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () ->
+                    consumer.submitFailoverUpdate(0, read.build()).join().getState().hasOutages());
+      }
+
+      cluster.killMember(shard);
+      DurableFiles.deleteRecursively(journal);
+      ReplacedShard.writeMarker(directory, shard);
+      cluster.start(List.of(shard));
+      assertThat(commitAndAwaitCommand("new")).isEqualTo(CommandState.COMMAND_EXECUTED);
     }
   }
 
