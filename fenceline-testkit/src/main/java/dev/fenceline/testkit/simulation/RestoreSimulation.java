@@ -142,11 +142,8 @@ final class RestoreSimulation {
       hasRestored = true;
       if (executors != null) {
         // The planners retry the lost decisions while the operator reconciles the equipment.
-        runUnderLoad(
-            () -> {
-              cluster.runFor(Duration.ofSeconds(2));
-              return true;
-            });
+        workload.retryCommands();
+        cluster.runFor(Duration.ofSeconds(2));
         executors.reconcileCommands();
       }
       if (sampler.drawPercent(50)) {

@@ -103,6 +103,23 @@ final class RestoreWorkload {
     }
   }
 
+  /** Commits each decision that has a command again, as a planner without its outcome does. */
+  void retryCommands() {
+    ClientNode node = cluster.getCoordinator(0);
+    for (Submission earlier : submissions) {
+      boolean hasCommand =
+          earlier.branches().stream()
+              .flatMap(branch -> branch.effects().stream())
+              .anyMatch(Effect.ExternalCommand.class::isInstance);
+      if (hasCommand && node.isRunning()) {
+        calls.add(
+            new PendingCall(
+                commitBranches(node.getClient(), earlier.id(), earlier.branches()),
+                node.getProcess()));
+      }
+    }
+  }
+
   /** Withholds none, some or all of the certificates, and likewise of the branches. */
   SavedFiles drawFiles() {
     return new SavedFiles(drawSubset(certificates), drawSubset(savedBranches));
