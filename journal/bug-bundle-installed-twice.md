@@ -9,7 +9,7 @@ Peers expose that by showing the replica one of its votes, but they kept those o
 A signed vote cannot be forged, so a liar cannot force a rejoin. It costs 6 syncs in a replica's life, and about 700 bytes in each voting record. No frame changes, and release 0.3.0 ignores the field.
 
 **Rejected: rejoin whenever a formatted directory sees a certificate.** A first start after the group's first block has that input too.
-If 2 replicas start late and 2 of the other 5 then stop or lie, the late ones never get 5 intact peers, although only 2 members are faulty. `votesAfterALateFirstStartBesideTwoStoppedPeers` is that schedule.
+If 2 replicas start late and 2 of the other 5 then stop or lie, the late ones never get 5 intact peers, although only 2 members are faulty. `votesAfterALateFirstStartBesideTwoStoppedPeers` is that schedule, and commits nothing under that rule.
 
 **Limit.** A disk that is lost within a second of its first vote is still an undetected rollback, as is one whose 4 answering peers have all been rebuilt since. Both count among the 2 faulty members.
 
