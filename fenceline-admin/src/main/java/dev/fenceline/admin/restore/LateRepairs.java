@@ -52,7 +52,13 @@ public final class LateRepairs {
         parts.merge(
             missing.getDecision(),
             missing,
-            (earlier, later) -> earlier.getPart().isEmpty() ? later : earlier);
+            (earlier, later) ->
+                earlier.getPart().isEmpty()
+                    ? later
+                    : earlier.toBuilder()
+                        .clearMovedSelectors()
+                        .addAllMovedSelectors(later.getMovedSelectorsList())
+                        .build());
         if (missing.hasRepair()) {
           firstRestartEpochs.putIfAbsent(missing.getRepair(), plan.getRestore().getRestartEpoch());
         }

@@ -2,6 +2,7 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.batch.VoteTally;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Release;
@@ -73,6 +74,10 @@ final class ProvenOutcomes {
                 decision.completeBranch(
                     DecisionOutcome.newBuilder()
                         .setKind(OutcomeKind.COMMITTED)
+                        .setAttemptId(
+                            RepairIds.isRepair(decision.key)
+                                ? applied.getAttemptId()
+                                : ByteString.EMPTY)
                         .setBranchId(applied.getBranchId())
                         .setCommitTimestamp(applied.getCommitTimestamp())
                         .build()));

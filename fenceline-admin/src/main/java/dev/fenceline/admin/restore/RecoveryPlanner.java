@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
@@ -17,7 +18,7 @@ import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -153,10 +154,20 @@ final class RecoveryPlanner {
     if (suspended == null) {
       return missing;
     }
-    List<String> movedSelectors = listMovedSelectors(decision, missing.getOutcome(), group);
+    ByteString part =
+        Restores.findPart(missing.getOutcome(), group)
+            .map(reference -> decision.suppliedParts.get(reference.getDigest()))
+            .orElse(ByteString.EMPTY);
     if (planned != null && isSameOutcome(planned.missing().getOutcome(), outcome)) {
       // The earlier plan applies again as it was, unless the chain already has all that it did.
-      missing.addAllMovedSelectors(planned.missing().getMovedSelectorsList());
+      Set<String> selectors = new TreeSet<>(planned.missing().getMovedSelectorsList());
+      if (state.getRepairOutcome() != OutcomeKind.COMMITTED) {
+        ByteString knownPart = part.isEmpty() ? planned.missing().getPart() : part;
+        findRepairTimestamp(planned.missing(), group)
+            .ifPresent(
+                timestamp -> selectors.addAll(listMovedSelectors(knownPart, timestamp, group)));
+      }
+      missing.addAllMovedSelectors(selectors);
       if (planned.missing().hasRepair()) {
         missing.setRepair(planned.missing().getRepair());
       }
@@ -165,14 +176,12 @@ final class RecoveryPlanner {
         missing.setPart(planned.missing().getPart());
       }
     } else if (!state.getIsPartMissing() && !decision.isLate) {
-      missing.addAllMovedSelectors(movedSelectors);
+      missing.addAllMovedSelectors(listMovedSelectors(part, outcome.getCommitTimestamp(), group));
       if (suspended.allowsRepairs()
           && outcome.getCommitTimestamp() > suspended.keptTimestamp()
           && !decision.key.getIsCompensation()) {
         RepairIds.createRepairId(scan.config(), decision.key, group).ifPresent(missing::setRepair);
-        Restores.findPart(missing.getOutcome(), group)
-            .map(part -> decision.suppliedParts.get(part.getDigest()))
-            .ifPresent(missing::setPart);
+        missing.setPart(part);
       }
     }
     // The repair of a lost repair commits through the entry of the original.
@@ -182,22 +191,43 @@ final class RecoveryPlanner {
   }
 
   /**
-   * Lists the zones that have left {@code group} after the commit, and may have had its effects.
+   * Returns a lower bound of the time at which a repair that is now lost has applied the part of
+   * {@code planned}, or nothing if no source shows such a repair.
    */
-  private List<String> listMovedSelectors(
-      ScannedDecision decision, DecisionOutcome outcome, int group) {
-    Optional<List<Effect>> effects =
-        Restores.findPart(outcome, group)
-            .map(part -> decision.suppliedParts.get(part.getDigest()))
-            .map(part -> PartCodec.decodePart(part.toByteArray()));
+  private OptionalLong findRepairTimestamp(MissingPart planned, int group) {
+    ScannedDecision repair = scan.decisions().get(planned.getRepair());
+    DecisionOutcome outcome = repair == null ? null : ProvenOutcomes.findOutcome(scan, repair);
+    if (repair == null || outcome == null) {
+      // An acceptance commits each feasible repair whose effects it has, before the group resumes.
+      return planned.getPart().isEmpty() || planned.getIsInfeasible()
+          ? OptionalLong.empty()
+          : OptionalLong.of(planned.getOutcome().getCommitTimestamp());
+    }
+    ScannedDecision.PlannedPart lostEarlier = repair.plannedParts.get(group);
+    if (lostEarlier != null && lostEarlier.missing().getMovedSelectorsCount() == 0) {
+      return findRepairTimestamp(
+          lostEarlier.missing().toBuilder().setPart(planned.getPart()).build(), group);
+    }
+    return outcome.getKind() == OutcomeKind.COMMITTED
+        ? OptionalLong.of(outcome.getCommitTimestamp())
+        : OptionalLong.empty();
+  }
+
+  /**
+   * Lists the zones that have left {@code group} after a commit, and may have had effects of its
+   * {@code part}, which is empty if it is unknown.
+   */
+  private List<String> listMovedSelectors(ByteString part, long commitTimestamp, int group) {
     MembershipLog log = scan.config().log();
     Set<String> selectors = new TreeSet<>();
     for (ZoneMove move : log.listZoneMoves()) {
       ZoneSeal seal = move.source() == group ? log.findZoneSeal(move.id()) : null;
       if (seal != null
-          && outcome.getCommitTimestamp() <= seal.getTimestamp()
-          && (effects.isEmpty()
-              || effects.get().stream().map(Effect::resource).anyMatch(move::matchesName))) {
+          && commitTimestamp <= seal.getTimestamp()
+          && (part.isEmpty()
+              || PartCodec.decodePart(part.toByteArray()).stream()
+                  .map(Effect::resource)
+                  .anyMatch(move::matchesName))) {
         selectors.add(move.selector());
       }
     }

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.zone;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.admin.restore.GroupScanner;
 import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Limits;
@@ -7,12 +8,20 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.MovedCommits;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.WinnerPart;
 import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Names, in the target's blocks, the source's commits with a home or an effect in a moved zone. The
@@ -22,6 +31,14 @@ public final class MovedCommitCopy {
   private final ZoneTransfer transfer;
   private final ZoneMove move;
   private final MovedCommits.Builder page = MovedCommits.newBuilder();
+
+  /**
+   * The commits of repairs wait for {@link #attemptIds}, since a verdict can follow its effects.
+   */
+  private final List<WinnerPart> repairs = new ArrayList<>();
+
+  /** By repair. Only its attempt id tells it from a planner's commit under the same name. */
+  private final Map<DecisionKey, ByteString> attemptIds = new HashMap<>();
 
   public MovedCommitCopy(ZoneTransfer transfer, ZoneMove move) {
     this.transfer = transfer;
@@ -37,6 +54,12 @@ public final class MovedCommitCopy {
   /** Reads the source's retained blocks up to the seal, and sends every full page. */
   public void copyCommits(GroupScanner.PageReader reader, ZoneSeal seal) throws IOException {
     GroupScanner.scanResults(reader, move.source(), 0, seal.getSequence(), this::addResult);
+    for (WinnerPart repair : repairs) {
+      addCommit(
+          repair.toBuilder()
+              .setAttemptId(attemptIds.getOrDefault(repair.getDecision(), ByteString.EMPTY))
+              .build());
+    }
   }
 
   /**
@@ -47,9 +70,21 @@ public final class MovedCommitCopy {
   }
 
   private void addResult(Result result) throws IOException {
-    if (result.hasApplied() && involvesZone(result.getApplied())) {
-      page.addCommits(Restores.describePart(move.source(), result.getApplied()));
+    Verdict verdict = result.getVerdict();
+    if (verdict.hasOutcome() && RepairIds.isRepair(verdict.getDecision())) {
+      attemptIds.put(verdict.getDecision(), verdict.getOutcome().getAttemptId());
+    } else if (result.hasApplied() && involvesZone(result.getApplied())) {
+      WinnerPart commit = Restores.describePart(move.source(), result.getApplied());
+      if (RepairIds.isRepair(commit.getDecision())) {
+        repairs.add(commit);
+      } else {
+        addCommit(commit);
+      }
     }
+  }
+
+  private void addCommit(WinnerPart commit) throws IOException {
+    page.addCommits(commit);
     if (page.getCommitsCount() == Limits.MAX_REQUESTS_PER_BATCH) {
       transfer.recordCommits(page.build());
       page.clearCommits().setIndex(page.getIndex() + 1);

@@ -13,6 +13,7 @@ import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
@@ -214,6 +215,42 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
     // The next move lists the zone's resources, and gives each at least version 1.
     moveZone(1, 2);
     assertThat(readResource(2, ZONE + "/account").getResource().getVersion()).isZero();
+  }
+
+  /** The backup precedes the repair, and with {@code keepsMark} follows the first plan. */
+  @CartesianTest
+  void repairsOnlyTheRestOfARepairThatAMoveHasCopied(
+      @Values(booleans = {false, true}) boolean keepsMark, @Values(ints = {1, 2}) int restoreCount)
+      throws IOException {
+    Planner.Run run =
+        commitInOtherZone(
+            createLine(0), new Effect.PostLedgerLine(otherZone + "/account", 1, 0, ""));
+    restoreGroup(0, 1);
+    resumeGroups(keepsMark ? saveCertificates(run) : saveHistory(run));
+    int keptSequence = keepsMark ? getSequence(0) : 1;
+    repairParts(saveHistory(run));
+    moveZone(0, 1);
+
+    for (int index = 0; index < restoreCount; index++) {
+      restoreGroup(0, keptSequence);
+      assertThat(resumeGroups(saveHistory(run)).summary()).doesNotContain("aborted");
+    }
+
+    // Only the last restore's repairs commit on request.
+    boolean isOutdated = keepsMark && restoreCount == 2;
+    assertThat(repairParts(saveHistory(run)))
+        .containsExactly(isOutdated ? PartStatus.State.OUTDATED : PartStatus.State.REPAIRED);
+    assertThat(readResource(0, otherZone + "/account").getResource().getBalance())
+        .isEqualTo(isOutdated ? 0 : 1);
+    assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isOne();
+    // With a repair in this answer, a compensation would omit the effect in the moved zone.
+    assertThat(
+            cluster
+                .groups
+                .get(0)
+                .readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()))
+                .getAppliedEffects())
+        .isEqualTo(AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true).build());
   }
 
   /** Restores the source of a move that has copied a commit, but is not sealed. */
