@@ -172,7 +172,7 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
   void keepsAWinnerWhoseNameTheMoveHasNotCopied() throws IOException {
     Planner.Run run = commitInOtherZone(createLine(0));
     access.isStepLost = ZoneMoveRequest::hasRecordCommits;
-    catchIOException(() -> moveZone(0, 1));
+    var _ = catchIOException(() -> moveZone(0, 1));
     restoreGroup(0, 1);
     acceptOrThrow(Set.of("0:move-2"));
 
