@@ -4,7 +4,7 @@ Found by a model-run tester. The clocks of a group and a gateway were 30 days ah
 
 **Cause.** A compensation has its original's date, and the highest accepted date had fallen below it.
 
-**Fix.** Under rules version 5, that ceiling does not apply to the compensation of a commit that the group has. `DecisionIndex.acceptsDate` decides that for `Commit`, `Reserve`, `Abort` and `Resolve`.
-The ceiling bounds how long a new row lives, and such a compensation shares its original's row. A group that got the part's zone by a move has no such row, and still refuses.
+**Fix.** Under rules version 5, a compensation's ceiling follows the hybrid clock, which never falls and has passed the original's timestamp. `GroupState.acceptsDate` decides that for `Commit`, `Reserve`, `Abort` and `Resolve`.
+My first fix exempted a compensation whose original the group has a row for. That missed a group that got the part's zone by a move, which has the source's clock but no row.
 
-**Test.** `RetentionTest.compensatesACommitOfADateAboveTheCeilingAfterTheClocksHaveReturned`.
+**Tests.** `RetentionTest.compensatesACommitOfADateAboveTheCeilingAfterTheClocksHaveReturned`, `ZoneMoveTest.reservesACompensationInTheTargetForADateFromClocksThatWereAhead`.

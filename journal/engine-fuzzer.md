@@ -25,7 +25,8 @@ It found two bugs, and no exception:
 | After a restart, leases that a restore had reinstated got other origins than on a running replica, so a compensation could have split the group. | The redo log has one list of origins for a block. A commit of rules version 1 added none, and its replay took those of the next commit. | `RedoLogTest` |
 | The effects of a commit from rules version 3 were pruned 393 days before its `retained_until`. | Its last chain left the backlog in the block of the migration's last step, which saw it neither there nor in its row. | `LeaseRetentionTest.keepsAPartlyAppliedCommitThatLeavesTheBacklogInTheLastBlockOfTheMigration` |
 
-Both fixes need rules version 5.
+Both fixes need rules version 5. Both showed only in restore seeds, in 4 runs. With the fixes, 120 restore seeds and 80 zone-move seeds passed with 12 rounds each.
+One round added 4 to 11% to the CPU time of 100 seeds (216 s against 195 and 209 s, on an overloaded machine).
 
 ## An exception in execution still stops the replica
 

@@ -416,13 +416,7 @@ class LeaseRetentionTest {
     setRules(RulesVersion.V3);
     Attempt blocker = cluster.createAttempt(postLine(ACCOUNT, 1));
     cluster.reserveAttempt(1, blocker);
-    Attempt booking =
-        createAttempt(
-                cluster.createDecision(),
-                acquireLease("T01/z1/berth", 0, LEASE_END),
-                postLine(ACCOUNT, 1))
-            .build();
-    commitInBothGroups(booking);
+    Attempt booking = commitRemoteBooking();
     setRules(RulesVersion.V4);
     migrateDecisions();
     cluster.cancelAttempt(blocker);
@@ -443,13 +437,7 @@ class LeaseRetentionTest {
     setRules(RulesVersion.V3);
     Attempt blocker = cluster.createAttempt(postLine(ACCOUNT, 1));
     cluster.reserveAttempt(1, blocker);
-    Attempt booking =
-        createAttempt(
-                cluster.createDecision(),
-                acquireLease("T01/z1/berth", 0, LEASE_END),
-                postLine(ACCOUNT, 1))
-            .build();
-    commitInBothGroups(booking);
+    Attempt booking = commitRemoteBooking();
     cluster.timeMs += 1_100;
     setRules(RulesVersion.V5);
     migrateDecisions();
@@ -522,6 +510,18 @@ class LeaseRetentionTest {
     return createAttempt(
             cluster.createDecision(), acquireLease(HOME_BERTH, 0, LEASE_END), postLine(ACCOUNT, 1))
         .build();
+  }
+
+  /** Commits a lease and a line that are both in the participant. */
+  private Attempt commitRemoteBooking() {
+    Attempt booking =
+        createAttempt(
+                cluster.createDecision(),
+                acquireLease("T01/z1/berth", 0, LEASE_END),
+                postLine(ACCOUNT, 1))
+            .build();
+    commitInBothGroups(booking);
+    return booking;
   }
 
   private DecisionKey commitBooking() {

@@ -422,8 +422,13 @@ class RetentionTest {
         .isEqualTo(ReleaseReason.CANCELLED);
     assertThat(commitLine(decision.build(), -1).getOutcome().hasBranch()).isTrue();
     assertThat(participant.readResource(ACCOUNT).getBalance()).isZero();
-    assertThat(cluster.abortDecision(decision.setName("other").build()).getErrorCode())
-        .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
+    decision.setName("other");
+    assertThat(
+            List.of(
+                decision.clone().clearIsCompensation().build(),
+                decision.setDate(decision.getDate() + 2 * 86_400).build()))
+        .map(other -> cluster.abortDecision(other).getErrorCode())
+        .containsOnly(ErrorCode.DATE_OUT_OF_RETENTION);
   }
 
   @Test

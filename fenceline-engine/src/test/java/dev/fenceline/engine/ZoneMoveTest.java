@@ -13,9 +13,11 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Attempt;
+import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -57,6 +59,29 @@ class ZoneMoveTest {
 
   private TestCluster cluster = new TestCluster();
   private TestZoneMoves moves = new TestZoneMoves(cluster);
+
+  @Test
+  void reservesACompensationInTheTargetForADateFromClocksThatWereAhead() {
+    long skewSeconds = 30 * 86_400;
+    cluster.getGroup(0).executeBlock(List.of());
+    cluster.getGroup(0).clockSkewMs = skewSeconds * 1000;
+    DecisionKey.Builder decision = cluster.createDecision().toBuilder().setHome("T02/z0");
+    decision.setDate(decision.getDate() + skewSeconds);
+    moves
+        .commitAttempt(moves.createAttempt(decision.build(), 0, postLine(ACCOUNT, 1)))
+        .getOutcome();
+    cluster.getGroup(0).clockSkewMs = 0;
+    moves.moveZone(ZONE, 0, 1);
+
+    Attempt.Builder compensation =
+        cluster.createAttempt(decision.setIsCompensation(true).build(), List.of()).toBuilder();
+    compensation
+        .addCandidatesBuilder()
+        .addParts(cluster.registerPart(1, PartCodec.encodePart(List.of(postLine(ACCOUNT, -1)))));
+
+    assertThat(cluster.reserveAttempt(1, compensation.build()).listStatuses())
+        .containsExactly(CandidateStatus.RESERVED);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

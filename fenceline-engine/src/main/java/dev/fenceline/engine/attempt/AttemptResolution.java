@@ -136,7 +136,7 @@ public final class AttemptResolution {
     Release release = findPrematureRelease();
     return switch (sender.role()) {
       case COORDINATOR -> {
-        if (!state.decisions.acceptsDate(decisionId, attempt.getRetentionDate())) {
+        if (!state.acceptsDate(decisionId, attempt.getRetentionDate())) {
           state.retention.checkReleaseDate(decision.getDate());
         }
         yield release == null ? Results.createRelease(ReleaseReason.CANCELLED) : release;
@@ -148,7 +148,7 @@ public final class AttemptResolution {
 
   /** Returns a release if the attempt's date or expiry is not accepted yet. */
   private @Nullable Release findPrematureRelease() {
-    if (!state.decisions.acceptsDate(decisionId, attempt.getRetentionDate())) {
+    if (!state.acceptsDate(decisionId, attempt.getRetentionDate())) {
       return OUT_OF_RETENTION;
     }
     try {

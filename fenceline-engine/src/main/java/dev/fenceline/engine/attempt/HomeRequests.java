@@ -67,7 +67,7 @@ public final class HomeRequests {
       return bound.vote();
     }
     DecisionIndex.checkOutcomeKnown(row);
-    state.decisions.checkDate(decisionId, attempt.getRetentionDate());
+    state.checkDate(decisionId, attempt.getRetentionDate());
     if (state.ownership.hasMoves()) {
       state.ownership.checkDate(attempt.attempt().getDecision(), attempt.getRetentionDate());
     }
@@ -157,7 +157,7 @@ public final class HomeRequests {
               : null;
       if (redirection == null || !state.rules.retainsCommitsByLeaseEnd()) {
         long retentionDate = state.decisions.findOutcomeRetentionDate(decisionId);
-        state.decisions.checkDate(decisionId, retentionDate);
+        state.checkDate(decisionId, retentionDate);
         state.ownership.checkDate(decision, retentionDate);
       }
       if (redirection != null) {

@@ -59,7 +59,7 @@ public final class ParticipantRequests {
       return Results.encodeDeclinedVote(decision, attempt.id(), Results.EXPIRED);
     }
     // A vote is remembered until the expiry. What cannot be remembered is refused, without a vote.
-    state.decisions.checkDate(decisionId, attempt.getRetentionDate());
+    state.checkDate(decisionId, attempt.getRetentionDate());
     state.checkExpiryCap(fence);
     if (state.recentRecords.getRecordCount(sender.index())
         >= MAX_REMEMBERED_VOTES_PER_COORDINATOR) {

@@ -219,22 +219,6 @@ public final class DecisionIndex {
         : retentionDate;
   }
 
-  /** Returns whether the group accepts a request that names these dates of a decision. */
-  public boolean acceptsDate(RowKey decisionId, long retentionDate) {
-    return retention.acceptsDate(DecisionIds.getDate(decisionId), retentionDate)
-        // The ceiling falls if the clocks were ahead at the original's commit.
-        || (retentionDate >= retention.getDateFloor()
-            && rules.acceptsCompensationsAboveDateCeiling()
-            && DecisionIds.isCompensation(decisionId)
-            && isCommitted(readOriginalRow(decisionId)));
-  }
-
-  public void checkDate(RowKey decisionId, long retentionDate) throws RefusalException {
-    if (!acceptsDate(decisionId, retentionDate)) {
-      throw retention.createDateRefusal(DecisionIds.getDate(decisionId));
-    }
-  }
-
   /**
    * Returns the date that an implicit date stands for: the nearest one up to it on which the home
    * and name have a retained outcome, or else the nearest later one. Without such an outcome, it is

@@ -20,10 +20,12 @@ import dev.fenceline.engine.retention.Retention;
 import dev.fenceline.engine.rules.ExecutionRules;
 import dev.fenceline.engine.rules.GroupClock;
 import dev.fenceline.engine.state.Checkpoint;
+import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.engine.state.ExpiringRecords;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowCache;
+import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.engine.state.WriteBuffer;
 import dev.fenceline.engine.table.CommitBacklog;
@@ -391,6 +393,25 @@ public final class GroupState {
   /** Returns whether {@code owner} has used its share of {@link #recentRecords}. */
   public boolean lacksRecordMemory(int owner) {
     return rules.limitsRecordMemoryPerOwner() && !recentRecords.hasRoom(owner);
+  }
+
+  /**
+   * Returns whether the group accepts a request with these dates. The ceiling falls when clocks
+   * that were ahead return, but the hybrid clock stays above the timestamp of a compensation's
+   * original.
+   */
+  public boolean acceptsDate(RowKey decisionId, long retentionDate) {
+    long date = DecisionIds.getDate(decisionId);
+    return retention.acceptsDate(date, retentionDate)
+        || (DecisionIds.isCompensation(decisionId)
+            && rules.acceptsCompensationsAboveDateCeiling()
+            && retention.acceptsDateAt(clock.getTimestamp(), date, retentionDate));
+  }
+
+  public void checkDate(RowKey decisionId, long retentionDate) throws RefusalException {
+    if (!acceptsDate(decisionId, retentionDate)) {
+      throw retention.createDateRefusal(DecisionIds.getDate(decisionId));
+    }
   }
 
   public void checkExpiryCap(GroupFence fence) throws RefusalException {

@@ -248,6 +248,11 @@ public final class Retention {
     return retentionDate >= getDateFloor() && date <= getDateCeiling();
   }
 
+  /** Returns whether a group whose clock was at {@code timestamp} could accept these dates. */
+  public boolean acceptsDateAt(long timestamp, long date, long retentionDate) {
+    return retentionDate >= getDateFloor() && date <= computeDateCeiling(timestamp / 1000);
+  }
+
   public RefusalException createDateRefusal(long date) {
     return new RefusalException(
         ErrorCode.DATE_OUT_OF_RETENTION,
@@ -501,8 +506,11 @@ public final class Retention {
   }
 
   private long getDateCeiling() {
-    long highestTimeMs = Math.max(contradictedTimeMs, Math.max(timeMs, blockTimeMs));
-    return highestTimeMs / 1000 + Math.max(retentionSeconds, MIN_FUTURE_SECONDS);
+    return computeDateCeiling(Math.max(contradictedTimeMs, Math.max(timeMs, blockTimeMs)));
+  }
+
+  private long computeDateCeiling(long atTimeMs) {
+    return atTimeMs / 1000 + Math.max(retentionSeconds, MIN_FUTURE_SECONDS);
   }
 
   private void putUnsettledDates(int participant, long firstDate, long lastDate) {

@@ -262,7 +262,7 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
-  /** The date ceiling does not apply to the compensation of a commit that the group has. */
+  /** A compensation's date ceiling follows the hybrid clock, which never falls. */
   public boolean acceptsCompensationsAboveDateCeiling() {
     return version.isAtLeast(V5);
   }
