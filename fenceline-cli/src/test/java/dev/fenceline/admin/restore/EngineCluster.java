@@ -104,8 +104,8 @@ class EngineCluster implements RecoveryAccess {
   /** Whether the operator repeats a refused command with each waiver that it has printed. */
   boolean acceptsLosses;
 
-  /** The groups whose blocks the operator supplies as backups. */
-  final List<EngineGroup> backups = new ArrayList<>();
+  /** The backups of group 0 that the operator supplies. */
+  final List<SavedResults> backups = new ArrayList<>();
 
   Set<Integer> forkedGroups = Set.of();
   Set<Integer> excludedGroups = Set.of();
@@ -372,10 +372,7 @@ class EngineCluster implements RecoveryAccess {
 
   @Override
   public List<SavedResults> listBackups(int group) {
-    return backups.stream()
-        .filter(backup -> backup.group == group)
-        .<SavedResults>map(backup -> backup::findResults)
-        .toList();
+    return group == 0 ? backups : List.of();
   }
 
   @Override

@@ -67,7 +67,7 @@ class RestoreLimitsTest extends RecoveryTestBase {
     EngineGroup original = cluster.groups.get(0);
     cluster.restoreGroup(original, 1);
     resumeGroups(List.of());
-    cluster.backups.add(original);
+    cluster.backups.add(original::findResults);
 
     // The second time, the latest restore has kept no block, and only its plan has them.
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
@@ -81,6 +81,24 @@ class RestoreLimitsTest extends RecoveryTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A state cannot be rewound, and no source has the pruned results",
+      withExceptions = AssertionError.class)
+  void keepsAnUnrecordedCommitOfAPrunedBackupWithADroppedCheckpoint() throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    planner.commitEffects(0, false, Planner.createLine(0));
+    EngineGroup original = cluster.groups.get(0);
+    cluster.restoreGroup(original, 1);
+    cluster.acceptRestores(directory, List.of());
+    cluster.backups.add(sequence -> sequence == 1 ? null : original.findResults(sequence));
+
+    restoreCutBackup(original, 2);
+    cluster.acceptRestores(directory, List.of());
+
+    assertThat(readBalance(0)).isOne();
+  }
+
+  @Test
   void asksForTheBackupIfTheRecordIsIncomplete() throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.get(0);
@@ -90,7 +108,7 @@ class RestoreLimitsTest extends RecoveryTestBase {
     cluster.restoreGroup(original, 0);
 
     assertRefused(List.of(), "0:backup");
-    cluster.backups.add(original);
+    cluster.backups.add(original::findResults);
     assertThat(cluster.acceptRestores(directory, List.of()).summary()).doesNotContain("0:backup");
   }
 
@@ -103,7 +121,7 @@ class RestoreLimitsTest extends RecoveryTestBase {
     planner.commitEffects(0, false, Planner.createLine(0));
     cluster.restoreGroup(original, 1);
     resumeGroups(List.of());
-    cluster.backups.add(rival);
+    cluster.backups.add(rival::findResults);
 
     restoreCutBackup(original, 2);
     resumeGroups(List.of());
