@@ -397,6 +397,28 @@ class LeaseRetentionTest {
         .isEqualTo(outcome);
   }
 
+  /** A planner's commit under the repair's name is pruned before the mark, as is an import. */
+  @Test
+  void recordsNoSecondOutcomeForARepairWhoseDateIsPruned() {
+    DecisionKey original = cluster.createDecision();
+    DecisionKey repair = RepairIds.createRepairId(cluster.config, original, 0).orElseThrow();
+    Request.Builder request = Request.newBuilder();
+    request
+        .getRestoreBuilder()
+        .getRecordMissingPartBuilder()
+        .setDecision(original)
+        .setRepair(repair);
+    home.submitRequest(Principal.OPERATOR, request.build());
+    cluster.commitAttempt(createAttempt(repair, postLine(HOME_ACCOUNT, 1)).build()).getOutcome();
+    pruneAt(LEASE_END);
+    request.getAbortBuilder().setDecision(original).setAbortsRepair(true);
+
+    Reply reply = home.submitRequest(Principal.ofCoordinator(0), request.build());
+
+    assertThat(reply.result().getVerdict().getDecision()).isEqualTo(repair);
+    assertThat(reply.result().getVerdict().hasOutcome()).isFalse();
+  }
+
   @Test
   void keepsTheCompensationOfACommitOfVersion3() {
     setRules(RulesVersion.V3);

@@ -174,15 +174,22 @@ public final class PartRepairs {
     state.authorizer.checkGrant(sender, request.getDecision().getHome());
     Repair repair = getRepair(request.getDecision());
     ByteString abortId = RepairIds.computeAbortId(request.getDecision(), request.getNonce());
-    if (repair.outcome() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
+    boolean isOpen = repair.outcome() == OutcomeKind.OUTCOME_KIND_UNSPECIFIED;
+    boolean isPruned =
+        isOpen
+            && state.rules.skipsAbortOfPrunedRepair()
+            && state.retention.isPruned(repair.decision().getDate());
+    if (isOpen && !isPruned) {
       recordOutcome(
           DecisionIds.createDecisionId(repair.decision()),
           startOutcome(OutcomeKind.ABORTED).build());
     }
-    if (repair.outcome() == OutcomeKind.ABORTED
-        && MissingParts.getRow(state, repair.decision()).getOutcome().getKind()
-            == OutcomeKind.COMMITTED) {
-      // A planner has used the repair's name. Its commit is no repair, so the reply has no outcome.
+    boolean isPlannerCommit =
+        repair.outcome() == OutcomeKind.ABORTED
+            && MissingParts.getRow(state, repair.decision()).getOutcome().getKind()
+                == OutcomeKind.COMMITTED;
+    if (isPruned || isPlannerCommit) {
+      // Its date or its name keeps the repair from committing, so the reply needs no outcome.
       return Results.encodeVerdict(
           Verdict.newBuilder().setDecision(repair.decision()).setAttemptId(abortId));
     }

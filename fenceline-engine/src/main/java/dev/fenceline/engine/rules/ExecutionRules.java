@@ -277,6 +277,11 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
+  /** The abort of a repair records no outcome on a pruned date, which may have had another. */
+  public boolean skipsAbortOfPrunedRepair() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean releasesStaleImplicitDates() {
     return version.isAtLeast(V4);
   }
