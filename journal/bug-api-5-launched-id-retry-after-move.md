@@ -12,7 +12,7 @@
 | Derive the ids from the recorded effects. | Chosen. A match is a hash equality, so it is never wrong. |
 
 **Fix.** `LaunchedIdSearch` computes the winner's id under each version of the shard map. A move that keeps or merges parts needs one hash. One that splits a part loses the order across the new parts, so the search tries the interleavings, those with the fewest switches first.
-It has a thread of its own and 4 million steps, which cover every order of 16 effects, and 256 effects in three runs.
+It has a thread of its own, a queue of 256 searches, and 4 million steps, which cover every order of 16 effects, and 256 effects in three runs.
 
 **Still open.** A larger, finely interleaved part is found only by the gateway that ran the commit. Another one answers `NOT_LAUNCHED`, which tells the planner to commit with `branches`, as the Python client does by itself.
 

@@ -7,6 +7,7 @@ import dev.fenceline.client.BranchId;
 import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionEffects;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionLookup;
 import dev.fenceline.client.FencelineClient;
@@ -35,7 +36,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** The routes under {@code /v1/decisions}. */
@@ -46,10 +46,7 @@ public final class DecisionRoutes {
   /** Below the usual idle timeout of a proxy. */
   private static final long MAX_WAIT_MS = 30_000;
 
-  private static final Executor SEARCH_EXECUTOR =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("launched-id-search").daemon().factory());
-
+  private final Executor searchExecutor = LaunchedIdSearch.createExecutor();
   private final Scheduler scheduler;
   private final FencelineClient client;
   private final LedgerClient ledger;
@@ -292,13 +289,13 @@ public final class DecisionRoutes {
     var search = new LaunchedIdSearch(Set.copyOf(List.of(id, winner.decision())), ranking);
     return client
         .lookUpEffects(winner.decision())
-        .thenApplyAsync(
-            lookup ->
-                search.findLaunchedId(
-                    winner.decision(), winner.branchId(), lookup.effects(), shardMap),
-            SEARCH_EXECUTOR)
+        .thenApply(DecisionEffects::effects)
         // A commit with branches needs neither the other groups nor their grants.
-        .exceptionally(_ -> Optional.empty())
+        .exceptionally(_ -> List.of())
+        .thenApplyAsync(
+            effects ->
+                search.findLaunchedId(winner.decision(), winner.branchId(), effects, shardMap),
+            searchExecutor)
         .thenApplyAsync(
             launchedId -> {
               List<BranchId> ids = new ArrayList<>(ranking);

@@ -3,6 +3,7 @@ package dev.fenceline.gateway.api;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
@@ -17,6 +18,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the id that a winner's recorded effects had under another version of the shard map. If a
@@ -26,6 +31,8 @@ import java.util.TreeMap;
 final class LaunchedIdSearch {
   /** Covers every order of 16 effects in two parts. */
   private static final int MAX_STEP_COUNT = 1 << 22;
+
+  static final int MAX_QUEUED_COUNT = 256;
 
   /** One part of a launch: the effects that are still to be ordered, by recorded part. */
   private record LaunchedPart(
@@ -39,6 +46,24 @@ final class LaunchedIdSearch {
   LaunchedIdSearch(Set<DecisionId> decisions, List<BranchId> expectedIds) {
     this.decisions = decisions;
     this.expectedIds = expectedIds;
+  }
+
+  /**
+   * Returns an executor with at most one thread. Beyond its queue it throws a retryable failure.
+   */
+  static Executor createExecutor() {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        1,
+        TimeUnit.MINUTES,
+        new ArrayBlockingQueue<>(MAX_QUEUED_COUNT),
+        Thread.ofPlatform().name("launched-id-search").daemon().factory(),
+        (_, _) -> {
+          throw new FencelineException(
+              FencelineException.Code.RESOURCE_EXHAUSTED,
+              MAX_QUEUED_COUNT + " retries with branch_ids from before a zone move are queued");
+        });
   }
 
   /**

@@ -1,10 +1,12 @@
 package dev.fenceline.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.config.ZoneMove;
@@ -19,6 +21,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +63,33 @@ final class LaunchedIdSearchTest {
     List<Effect> effects = createEffects("aab");
     assertThat(searchId(effects, createEffects("abb"))).isEmpty();
     assertThat(searchId(effects, effects.reversed())).isEmpty();
+  }
+
+  @Test
+  void findsNoIdWithoutTheRecordedEffects() {
+    BranchId id = computeId(createEffects("ab"), MOVED);
+    assertThat(
+            new LaunchedIdSearch(Set.of(ID), List.of(id)).findLaunchedId(ID, id, List.of(), MOVED))
+        .isEmpty();
+  }
+
+  @Test
+  void refusesASearchBeyondItsQueueAsRetryable() {
+    Executor executor = LaunchedIdSearch.createExecutor();
+    var started = new CompletableFuture<Boolean>();
+    var released = new CompletableFuture<Boolean>();
+    executor.execute(
+        () -> {
+          started.complete(true);
+          released.join();
+        });
+    started.join();
+    IntStream.range(0, LaunchedIdSearch.MAX_QUEUED_COUNT).forEach(_ -> executor.execute(() -> {}));
+
+    assertThatThrownBy(() -> executor.execute(() -> {}))
+        .isInstanceOfSatisfying(
+            FencelineException.class, failure -> assertThat(failure.isRetryable()).isTrue());
+    released.complete(true);
   }
 
   private static void assertFindsOwnId(String zones) {
