@@ -1,4 +1,4 @@
-# A restore rewound a moved zone in a shard that started from a state copy (backups/4)
+# A restore rewound a moved zone in a shard that started from a state copy
 
 **Found by** a model-run tester, on real processes. A zone moved into a group and got another commit. One shard then ran `external copy-state`, and the group was restored from a backup before the move.
 That shard served the zone as it was at the move, and reported itself healthy.

@@ -1,4 +1,4 @@
-# Equipment accepted a late command after a zone move (executors/15, moves/2)
+# Equipment accepted a late command after a zone move
 
 **Found by** model-run testers, on real processes. An instance paused with a claim, another took over, the zone moved, and a later command ran in the target.
 The first instance then woke, and a crane with the documented check accepted its earlier command.

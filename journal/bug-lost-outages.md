@@ -2,12 +2,12 @@
 
 The first three were **found by** a model-run tester on real processes, and the last by a model-run review of the code.
 
-| ids | how it showed | cause | fix |
-| --- | --- | --- | --- |
-| executors/11 | A sole shard with over 48 KiB of outages lost its disk, and then ran a command on a crane that was down. | It stored an empty "overflowed" list, and still confirmed the change. | A `set-down` that the group cannot store fails. |
-| command-5 | The same after a restore, or before protocol version 4. | `replace-host` recovered without a list, and nobody saw its output. | An unattended recovery refuses a lost list. After a restore, a sole shard stores even an empty one. |
-| executors/21 | With a standby and such a list, no `set-up` passed. | Every change that ended above the limit was refused. | Only growth is refused. The journal takes a change that shortens an overflowed list. |
-| | A `set-up` that had timed out could apply after a later `set-down`. | A paused shard or a slow link kept the request, and nothing dated it. A `set-down` of a resource that was still down stored no list. | Each change stores a list, and names the role that its sender has read. The shard applies it only if no change has followed, and only the running client repeats it. |
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A sole shard with over 48 KiB of outages lost its disk, and then ran a command on a crane that was down. | It stored an empty "overflowed" list, and still confirmed the change. | A `set-down` that the group cannot store fails. |
+| The same after a restore, or before protocol version 4. | `replace-host` recovered without a list, and nobody saw its output. | An unattended recovery refuses a lost list. After a restore, a sole shard stores even an empty one. |
+| With a standby and such a list, no `set-up` passed. | Every change that ended above the limit was refused. | Only growth is refused. The journal takes a change that shortens an overflowed list. |
+| A `set-up` that had timed out could apply after a later `set-down`. | A paused shard or a slow link kept the request, and nothing dated it. A `set-down` of a resource that was still down stored no list. | Each change stores a list, and names the role that its sender has read. The shard applies it only if no change has followed, and only the running client repeats it. |
 
 A deadline in the request was rejected: it needs comparable clocks, and an interrupted command would still apply until then.
 

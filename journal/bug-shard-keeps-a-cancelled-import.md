@@ -1,4 +1,4 @@
-# A shard served a lost commit from a cancelled move (t-operator-7)
+# A shard served a lost commit from a cancelled move
 
 **Found by** a model-run tester, on real processes. A move had copied a resource's first commit when its source failed. The restore lost that commit and cancelled the move, and the zone moved again.
 The target's shard then served the lost lease and ledger line, and skipped a certified lease as a double booking.

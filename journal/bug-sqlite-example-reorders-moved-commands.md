@@ -1,4 +1,4 @@
-# The SQLite example ran a moved crane's commands out of order (executors/16)
+# The SQLite example ran a moved crane's commands out of order
 
 **Found by** a model-run tester, on real processes. A consumer that was added after a move read both groups from their first blocks, and ran the target's command first.
 

@@ -1,4 +1,4 @@
-# The SQLite example ran the old commands of an added group (t-clients-7)
+# The SQLite example ran the old commands of an added group
 
 **Found by** a model-run tester, on real processes. `zone move` asked for `member edit`, and the running example then executed every earlier command of the added group, despite `init skip-commands`.
 

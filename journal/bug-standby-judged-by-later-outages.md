@@ -1,4 +1,4 @@
-# A recovered standby refused a command that had been executed (executors/7, executors/22)
+# A recovered standby refused a command that had been executed
 
 **Found by** a model-run tester, on real processes. A command ran, and its crane was set down, while a standby ran `external recover` or `external copy-state`.
 After a takeover, that command read `REFUSED`.

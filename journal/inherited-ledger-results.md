@@ -1,4 +1,4 @@
-# A replaced shard inherits the results of earlier commands (executors/14)
+# A replaced shard inherits the results of earlier commands
 
 **Found by** a model-run tester, and listed as a known issue. Both shards of a group lost their disks in turn, with a complete recovery in between. Every earlier `EXECUTED` and `REFUSED` became `UNKNOWN`.
 

@@ -71,8 +71,8 @@ public final class Simulation {
     // 7 is coprime to the periods of the profiles, so each profile has such seeds.
     replacesKeys = seed % 7 == 6;
     // So is 11.
-    switchesVersion = seed % 11 >= 9 && zoneMovePlan == null;
-    ProtocolVersion earlierVersion = seed % 11 == 9 ? ProtocolVersion.V3 : ProtocolVersion.V4;
+    switchesVersion = seed % 11 >= 8 && zoneMovePlan == null;
+    ProtocolVersion earlierVersion = seed % 11 >= 9 ? ProtocolVersion.V3 : ProtocolVersion.V4;
     ClusterPlan plan =
         (zoneMovePlan == null
                 ? PlanGenerator.drawPlan(sampler, profile)
