@@ -192,7 +192,13 @@ public final class LateOutcomes {
       for (PartReference part : outcome.getBranch().getPartsList()) {
         markAbsentPart(
             part.getGroup(),
-            MissingPart.newBuilder().setDecision(decision).setOutcome(outcome).build());
+            MissingPart.newBuilder()
+                .setDecision(decision)
+                .setOutcome(outcome)
+                .addAllMovedSelectors(
+                    MovedZones.listLateSelectors(
+                        session.getLog(), part.getGroup(), outcome.getCommitTimestamp()))
+                .build());
       }
     } else if (verdict.hasOutcome()
         && !RecoveryPlanner.isSameOutcome(verdict.getOutcome(), outcome)) {
@@ -220,7 +226,7 @@ public final class LateOutcomes {
         session.readDecisionStates(group, List.of(missing.getDecision())).getFirst();
     if (!state.getHasPart() && !state.getIsPruned()) {
       session.runStep(head, RestoreRequest.newBuilder().setRecordMissingPart(missing));
-      missingParts.add(new PartStatus(group, missing, PartStatus.State.NO_REPAIR, ""));
+      missingParts.add(new PartStatus(group, missing, PartStatus.predictState(missing), ""));
     }
   }
 

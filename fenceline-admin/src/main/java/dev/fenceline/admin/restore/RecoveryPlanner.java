@@ -2,9 +2,6 @@ package dev.fenceline.admin.restore;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.MembershipLog;
-import dev.fenceline.protocol.config.ZoneMove;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AttemptSettlement;
@@ -14,7 +11,6 @@ import dev.fenceline.protocol.wire.GroupPlan;
 import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.RecoveryPlan;
-import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -154,6 +150,7 @@ final class RecoveryPlanner {
     if (suspended == null) {
       return missing;
     }
+    MembershipLog log = scan.config().log();
     ByteString part =
         Restores.findPart(missing.getOutcome(), group)
             .map(reference -> decision.suppliedParts.get(reference.getDigest()))
@@ -165,7 +162,8 @@ final class RecoveryPlanner {
         ByteString knownPart = part.isEmpty() ? planned.missing().getPart() : part;
         findRepairTimestamp(planned.missing(), group)
             .ifPresent(
-                timestamp -> selectors.addAll(listMovedSelectors(knownPart, timestamp, group)));
+                timestamp ->
+                    selectors.addAll(MovedZones.listSelectors(log, group, timestamp, knownPart)));
       }
       missing.addAllMovedSelectors(selectors);
       if (planned.missing().hasRepair()) {
@@ -175,8 +173,12 @@ final class RecoveryPlanner {
           && !planned.missing().getIsInfeasible()) {
         missing.setPart(planned.missing().getPart());
       }
-    } else if (!state.getIsPartMissing() && !decision.isLate) {
-      missing.addAllMovedSelectors(listMovedSelectors(part, outcome.getCommitTimestamp(), group));
+    } else if (decision.isLate) {
+      missing.addAllMovedSelectors(
+          MovedZones.listLateSelectors(log, group, outcome.getCommitTimestamp()));
+    } else if (!state.getIsPartMissing()) {
+      missing.addAllMovedSelectors(
+          MovedZones.listSelectors(log, group, outcome.getCommitTimestamp(), part));
       if (suspended.allowsRepairs()
           && outcome.getCommitTimestamp() > suspended.keptTimestamp()
           && !decision.key.getIsCompensation()) {
@@ -211,27 +213,6 @@ final class RecoveryPlanner {
     return outcome.getKind() == OutcomeKind.COMMITTED
         ? OptionalLong.of(outcome.getCommitTimestamp())
         : OptionalLong.empty();
-  }
-
-  /**
-   * Lists the zones that have left {@code group} after a commit, and may have had effects of its
-   * {@code part}, which is empty if it is unknown.
-   */
-  private List<String> listMovedSelectors(ByteString part, long commitTimestamp, int group) {
-    MembershipLog log = scan.config().log();
-    Set<String> selectors = new TreeSet<>();
-    for (ZoneMove move : log.listZoneMoves()) {
-      ZoneSeal seal = move.source() == group ? log.findZoneSeal(move.id()) : null;
-      if (seal != null
-          && commitTimestamp <= seal.getTimestamp()
-          && (part.isEmpty()
-              || PartCodec.decodePart(part.toByteArray()).stream()
-                  .map(Effect::resource)
-                  .anyMatch(move::matchesName))) {
-        selectors.add(move.selector());
-      }
-    }
-    return List.copyOf(selectors);
   }
 
   private boolean isCompensated(ScannedDecision decision) {

@@ -253,6 +253,39 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
         .isEqualTo(AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true).build());
   }
 
+  /** Only a move that precedes the loss has copied the effect. */
+  @CartesianTest
+  void marksTheMovedPartOfALateOutcome(
+      @Values(booleans = {false, true}) boolean precedesLoss,
+      @Values(booleans = {false, true}) boolean restoresAgain)
+      throws IOException {
+    Planner.Run run = commitInOtherZone(createLine(0));
+    if (precedesLoss) {
+      access.isStepLost = ZoneMoveRequest::hasRecordCommits;
+      assertThatIOException().isThrownBy(() -> moveZone(0, 1)).withMessage("timeout");
+    }
+    restoreGroup(0, 1);
+    acceptOrThrow(Set.of("0:move-2"));
+    if (!precedesLoss) {
+      moveZone(0, 1);
+    }
+    int keptSequence = getSequence(0);
+
+    new RestoreAcceptance(cluster, directory, EngineCluster.parseFiles(saveCertificates(run)))
+        .importLateCertificates();
+    if (restoresAgain) {
+      Planner.Run lookup = planner.abortDecision(run);
+      restoreGroup(0, keptSequence);
+      resumeGroups(saveCertificates(lookup));
+    }
+
+    // A compensation fails on a missing remainder, and omits a part that is lost entirely.
+    Answer answer =
+        cluster.groups.get(0).readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()));
+    assertThat(answer.getAppliedEffects().getIsRemainderMissing()).isEqualTo(precedesLoss);
+    assertMissing(0, run);
+  }
+
   /** Restores the source of a move that has copied a commit, but is not sealed. */
   private Planner.Run loseCopiedCommit() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, createLine(0));
