@@ -3,10 +3,9 @@ package dev.fenceline.engine;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fenceline.engine.attempt.AttemptResolution;
 import dev.fenceline.engine.state.KeySpace;
-import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.RulesVersion;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ReleaseReason;
@@ -15,6 +14,8 @@ import dev.fenceline.protocol.wire.Verdict;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResolveAuthorizationTest {
   private static final long CENTURY_SECONDS = 100L * 365 * 86_400;
@@ -82,10 +83,13 @@ class ResolveAuthorizationTest {
         .isEqualTo(ReleaseReason.INVALID_ATTEMPT);
   }
 
-  @Test
-  void limitsTheReportsOfOneReplicaUntilTheyExpire() {
-    int batchSize = Limits.MAX_REQUESTS_PER_BATCH;
-    for (int count = 0; count < AttemptResolution.REPORT_LIMITS.maxCount(); count += batchSize) {
+  @ParameterizedTest
+  @CsvSource({"V4, 128, 10000", "V5, 8192, 60000"})
+  void limitsTheReportsOfOneReplicaUntilTheyExpire(
+      RulesVersion rules, int maxCount, long lifetimeMs) {
+    home.rules = rules;
+    int batchSize = 128;
+    for (int count = 0; count < maxCount; count += batchSize) {
       Request[] reports = new Request[batchSize];
       Arrays.setAll(reports, _ -> TestCluster.createResolve(withDistantDate(createAttempt())));
       assertThat(home.executeBlock(List.of(home.createBatch(REPLICA, reports))))
@@ -96,7 +100,10 @@ class ResolveAuthorizationTest {
         .isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
     assertThat(cluster.resolveAttempt(Principal.ofReplica(1, 1), attempt).result().hasVerdict())
         .isTrue();
-    cluster.timeMs += 60_000;
+    cluster.timeMs += lifetimeMs - 100;
+    assertThat(cluster.resolveAttempt(REPLICA, attempt).getErrorCode())
+        .isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
+    cluster.timeMs += 100;
     assertThat(cluster.resolveAttempt(REPLICA, attempt).result().hasVerdict()).isTrue();
   }
 

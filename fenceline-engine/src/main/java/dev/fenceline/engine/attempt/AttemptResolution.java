@@ -32,13 +32,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttemptResolution {
   /** A replica's share of {@link ExpiringRecords}, and how long a report counts. */
-  public record ReportLimits(int maxCount, long lifetimeMs) {}
+  private record ReportLimits(int maxCount, long lifetimeMs) {}
 
   /**
    * Each replica reports its own random samples. They overlap only if the home keeps a large part
    * of the reservations, for longer than the 50 s between the batches of a follower that backs off.
    */
-  public static final ReportLimits REPORT_LIMITS = new ReportLimits(1 << 13, 60_000);
+  private static final ReportLimits REPORT_LIMITS = new ReportLimits(1 << 13, 60_000);
 
   private static final ReportLimits VERSION_4_REPORT_LIMITS = new ReportLimits(128, 10_000);
 
