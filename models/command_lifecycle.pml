@@ -79,7 +79,7 @@ inline run_instance(g, i) {
 #endif
      exists[STATE(g, i)] = true; active_id[STATE(g, i)] = i;
      next[SLOT(g, i)] = claimed[STATE(g, i)]; limit[SLOT(g, i)] = claimed[STATE(g, i)]
-  :: active_id[STATE(g, i)] == i && !is_revoked[i] && claimed[STATE(g, i)] < head ->
+  :: active_id[STATE(g, i)] == i && !is_revoked[i] && !is_held[g] && claimed[STATE(g, i)] < head ->
      claimed[STATE(g, i)] = head; limit[SLOT(g, i)] = head
   /* It returns the claims that it has not started. */
   :: active_id[STATE(g, i)] == i && !is_revoked[i] && next[SLOT(g, i)] < claimed[STATE(g, i)] ->
@@ -144,7 +144,7 @@ end:
 #ifndef RESUME_UNRECONCILED
        is_held[0] = true;
 #ifndef IGNORE_TARGET
-       if :: is_moved && !backup_is_moved -> is_held[1] = true; active_id[2] = NOBODY :: else fi;
+       if :: is_moved && !backup_is_moved -> is_held[1] = true :: else fi;
 #endif
 #endif
        backup_exists = false; backup_is_moved = false;

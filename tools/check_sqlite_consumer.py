@@ -207,7 +207,7 @@ def check_takeover() -> None:
     ids = [json.loads(line)["id"] for line in shared_log.read_text(encoding="utf-8").splitlines()]
     assert report["id"] in ids, report
     assert len(ids) == len(set(ids)), "a command ran twice"
-    assert len(ids) < len(read_executed_ids()), "the first start has repeated the earlier commands"
+    assert len(ids) == 2, "the first start has repeated earlier commands"
 
 
 def check_zone_moves() -> None:

@@ -31,6 +31,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who may run the commands of group 0, and who answers for them. Consumer 0 is its shard. */
@@ -92,9 +93,11 @@ final class SharedConsumerTest {
     takeOver(2, createUnfiltered(2));
     assertRefused(3, createFiltered(3), ReasonCode.UNFILTERED_EXECUTOR_EXISTS);
 
-    takeOver(2, createFiltered(2));
+    FailoverState narrowed = takeOver(2, createFiltered(2));
 
-    assertThat(takeOver(3, createFiltered(3)).getSharedConsumer()).isEqualTo(3);
+    FailoverState added = takeOver(3, createFiltered(3));
+    assertThat(added.getSharedConsumer()).isEqualTo(3);
+    assertThat(added.getEpoch()).isGreaterThan(narrowed.getEpoch());
   }
 
   @Test
@@ -292,12 +295,13 @@ final class SharedConsumerTest {
       recordRestore(restartEpoch, 0);
       reconcileCommands(restartEpoch - 1);
       DecisionKey retry = commitCommand();
-      assertThat(takeOver(2, createUnfiltered(2)).getInstanceId()).isZero();
+      FailoverState held = readState(2, createUnfiltered(2));
+      assertThat(takeOver(2, createUnfiltered(2))).isEqualTo(held);
 
       reconcileCommands(restartEpoch);
 
       FailoverState state = takeOver(2, createUnfiltered(2));
-      assertThat(state.getInstanceId()).isNotZero();
+      assertThat(state.getEpoch()).isGreaterThan(held.getEpoch());
       assertThat(state.getMaxRestoredTimestamp())
           .isGreaterThanOrEqualTo(readReports(retry).getFirst().getCommitTimestamp());
     }
@@ -319,12 +323,91 @@ final class SharedConsumerTest {
   void stopsTargetAfterRestoreOfSourceOnlyIfTheSealIsLost(boolean isSealLost) {
     ZoneSeal seal = operator.moveZone("T01/z0", 0, 1);
     group = 1;
-    takeOver(1, createUnfiltered(1));
+    FailoverState active = takeOver(1, createUnfiltered(1));
 
     recordRestore(1_000, seal.getSequence() - (isSealLost ? 1 : 0));
 
-    assertThat(readState(1, createUnfiltered(1)).getInstanceId() == 0).isEqualTo(isSealLost);
-    assertThat(takeOver(1, createUnfiltered(1)).getInstanceId() == 0).isEqualTo(isSealLost);
+    FailoverState held = advance(1, createUnfiltered(1), /* finishes= */ false);
+    assertThat(held.getClaimedCursor() == active.getClaimedCursor()).isEqualTo(isSealLost);
+    assertThat(held.getInstanceId()).isEqualTo(active.getInstanceId());
+    reconcileCommands(1_000);
+    FailoverState resumed = advance(1, createUnfiltered(1), /* finishes= */ false);
+    assertThat(resumed.getClaimedCursor()).isGreaterThan(held.getClaimedCursor());
+    assertThat(resumed.getMaxRestoredTimestamp() > 0).isEqualTo(isSealLost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V4, 2", "V4, 4", "V5, 2", "V5, 4"})
+  void skipsWhatASubscriberHasAcknowledgedSinceTheLastInstanceLeft(
+      ProtocolVersion version, int sharedConsumer) {
+    createCluster(version);
+    addApplications(2, 3);
+    takeOver(2, version == ProtocolVersion.V4 ? createUndeclared(2) : createUnfiltered(2));
+    revokeConsumer(2);
+    DecisionKey acknowledged = commitCommand();
+    long commandCursor = CommandCursors.createBlockEnd(getSequence());
+    getGroup().acknowledgeBlocks(3);
+    if (version == ProtocolVersion.V4) {
+      switchVersion();
+    }
+    addApplications(4);
+
+    assertThat(takeOver(4, createUnfiltered(sharedConsumer)).getInheritedCursor())
+        .isGreaterThanOrEqualTo(commandCursor);
+    assertThat(lookUp(acknowledged)).isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
+  @Test
+  void skipsTheCommandsOfASubscriberThatWasRevokedBeforeTheSwitch() {
+    createCluster(ProtocolVersion.V4);
+    addApplications(2, 3);
+    DecisionKey acknowledged = commitCommand();
+    getGroup().acknowledgeBlocks(2);
+    revokeConsumer(2);
+    switchVersion();
+
+    takeOver(3, createUnfiltered(3));
+
+    assertThat(lookUp(acknowledged)).isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
+  @Test
+  void keepsTheActiveInstanceAcrossTheSwitchBesideAnAbandonedStateAndASubscriber() {
+    createCluster(ProtocolVersion.V4);
+    addApplications(2, 3, 4);
+    takeOver(2, createUndeclared(2));
+    revokeConsumer(2);
+    takeOver(3, createUndeclared(3));
+    advance(3, createUndeclared(3), /* finishes= */ true);
+    commitCommand();
+    FailoverState active = advance(3, createUndeclared(3), /* finishes= */ false);
+    getGroup().acknowledgeBlocks(4);
+    switchVersion();
+
+    FailoverState state = readState(3, createUnfiltered(3));
+
+    assertThat(state.toBuilder().clearScope().setRevision(active.getRevision()).build())
+        .isEqualTo(active);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAPendingCommandAsUnknownAfterAChangeOfScope(boolean dropsFilter) {
+    addApplications(2);
+    if (dropsFilter) {
+      addApplications(3);
+    }
+    FailoverUpdate earlier = dropsFilter ? createFiltered(2) : createUnfiltered(2);
+    FailoverUpdate later = dropsFilter ? createUnfiltered(2) : createFiltered(2);
+    takeOver(2, earlier);
+    DecisionKey command = commitCommand();
+    advance(2, earlier, /* finishes= */ dropsFilter);
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+
+    takeOver(2, later);
+    advance(2, later, /* finishes= */ true);
+
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_UNKNOWN);
   }
 
   private void createCluster(ProtocolVersion version) {

@@ -463,17 +463,20 @@ final class GroupExecutor {
     isStateCurrent = true;
     refusalMessage = "";
     reports.completeBatch();
+    if (result.hasUnreconciledGroup()) {
+      refusalMessage =
+          "a restore may have lost commands that have run; reconcile the equipment, then run `fenceline group accept-restore --group %d --commands-reconciled`"
+              .formatted(result.getUnreconciledGroup());
+      retryTimeMs = role.getTimeMs() + RETRY_INTERVAL_MS;
+      return;
+    }
     if (update.getAction() != FailoverAction.FAILOVER_TAKE_OVER) {
       return;
     }
     if (role.isActive()) {
       LOGGER.info("Active in group={} with fencing token {}", group, createToken(state));
     } else if (state.getInstanceId() == 0) {
-      refusalMessage =
-          result.hasUnreconciledGroup()
-              ? "a restore may have lost commands that have run; reconcile the equipment, then run `fenceline group accept-restore --group %d --commands-reconciled`"
-                  .formatted(result.getUnreconciledGroup())
-              : "a reservation from before the group's restore is unsettled";
+      refusalMessage = "a reservation from before the group's restore is unsettled";
       retryTimeMs = role.getTimeMs() + RETRY_INTERVAL_MS;
     }
   }

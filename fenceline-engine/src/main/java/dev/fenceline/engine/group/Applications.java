@@ -1,15 +1,17 @@
 package dev.fenceline.engine.group;
 
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.wire.BlockRange;
 import dev.fenceline.protocol.wire.ConsumerJoin;
 import dev.fenceline.protocol.wire.ExecutorInstance;
 import dev.fenceline.protocol.wire.FailoverRow;
 import dev.fenceline.protocol.wire.GroupConfig;
+import dev.fenceline.protocol.wire.MemberChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 
 /**
  * The consumers of a group that are no ledger shards, and the blocks whose commands they may have
@@ -106,14 +108,35 @@ final class Applications {
     if (sequence < group.retention.getPrunedSequence()) {
       return group.sequence - 1;
     }
-    if (!group.rules.replicatesConsumerRoles()) {
-      return sequence;
+    return group.rules.replicatesConsumerRoles()
+        ? Math.max(sequence, findSubscriberSequence())
+        : sequence;
+  }
+
+  /** Returns the last block whose commands a program may have run without a claim. */
+  long findSubscriberSequence() {
+    return listSubscribers().stream()
+        .mapToLong(group.retention::getAcknowledgedSequence)
+        .reduce(formerSubscriberSequence, Math::max);
+  }
+
+  /**
+   * Rules version 4 has deleted the acknowledgements of the applications that left. Call it at the
+   * switch: if there may be one, it counts as having acknowledged every block.
+   */
+  void recordEarlierRemovals() {
+    if (group.authorizer.getAppliedLog().listChangesAfter(0).stream()
+        .map(MembershipLog::parseChange)
+        .anyMatch(change -> change.hasMember() && mayRemoveApplication(change.getMember()))) {
+      formerSubscriberSequence = group.sequence - 1;
     }
-    return LongStream.concat(
-            LongStream.of(sequence, formerSubscriberSequence),
-            listSubscribers().stream().mapToLong(group.retention::getAcknowledgedSequence))
-        .max()
-        .orElseThrow();
+  }
+
+  private boolean mayRemoveApplication(MemberChange change) {
+    return Principal.decode(change.getPrincipal()).role() == Principal.Role.CONSUMER
+        && !change.getHoldsUndeliveredBlocks()
+        && change.getEntry().getPort() == 0
+        && !change.getEntry().getGroupsList().contains(group.group);
   }
 
   /** Returns the last block that every subscriber has passed, or {@code Long.MAX_VALUE}. */

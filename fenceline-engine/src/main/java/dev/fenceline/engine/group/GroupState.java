@@ -299,7 +299,7 @@ public final class GroupState {
     recordPin(epoch);
     if (authorizer.getAppliedLog().getProtocolVersion().replicatesConsumerRoles()) {
       retention.updateShardHold(authorizer.hasLedgerShard());
-      sharedConsumers.updateHolds(change);
+      sharedConsumers.onMembershipChanged(change);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.CommandClaim;
@@ -65,7 +66,7 @@ public final class SharedConsumers {
         isScoped
             ? loadScopedState(sender.index(), update)
             : loadState(update.getSharedConsumer(), update.getSharedConsumer());
-    restartIfAbandoned(sender, state);
+    restartIfAbandoned(sender, update, state);
     boolean isSameHistory = update.getRestartEpoch() == state.getRestartEpoch();
     if (isSameHistory && update.getRevision() == state.getRevision()) {
       applyAction(sender, update, state);
@@ -155,17 +156,14 @@ public final class SharedConsumers {
     isRowChanged = true;
   }
 
-  /** Starts or ends the holds of restores, once the group has applied {@code change}. */
-  void updateHolds(MembershipChange change) {
+  /** Call it once the group has applied {@code change}, under protocol version 5 or later. */
+  void onMembershipChanged(MembershipChange change) {
+    if (change.getVersion().getProtocolVersion() == ProtocolVersion.V5.getNumber()) {
+      applications.recordEarlierRemovals();
+      isRowChanged = true;
+    }
     for (AcceptedRestore restore : change.getRecovery().getRestoresList()) {
-      if (applications.hasEverExisted() && holds.addRestore(restore)) {
-        listApplications()
-            .forEach(
-                state ->
-                    putState(
-                        state.toBuilder().setRevision(state.getRevision() + 1).clearInstanceId()));
-        isRowChanged = true;
-      }
+      isRowChanged |= applications.hasEverExisted() && holds.addRestore(restore);
     }
     if (change.hasCommandReconciliation()) {
       holds.addReconciliation(change.getCommandReconciliation());
@@ -186,12 +184,14 @@ public final class SharedConsumers {
   List<FailoverState> listApplications() {
     return states.values().stream()
         .filter(state -> state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER)
-        .filter(
-            state ->
-                group.rules.replicatesConsumerRoles()
-                    || isConsumer(state.getSharedConsumer())
-                    || (state.getEpoch() > 0 && isConsumer(state.getActiveConsumer())))
+        .filter(state -> group.rules.replicatesConsumerRoles() || hasKnownMember(state))
         .toList();
+  }
+
+  /** Rules version 4 records no instances, only these two consumers. */
+  private boolean hasKnownMember(FailoverStateOrBuilder state) {
+    return isConsumer(state.getSharedConsumer())
+        || (state.getEpoch() > 0 && isConsumer(state.getActiveConsumer()));
   }
 
   /** Returns whether a lookup must consider that an application runs the group's commands. */
@@ -270,6 +270,8 @@ public final class SharedConsumers {
     if (state.getScope() == CommandScope.SCOPE_UNDECLARED) {
       state.setScope(update.getScope()).setRevision(state.getRevision() + 1);
     } else if (state.getScope() != update.getScope() && isActive(sender, update, state)) {
+      // No filter accounts for the commands that are pending now.
+      applications.recordSkippedBlocks(findPassedSequence(), group.sequence - 1);
       if (state.getScope() == CommandScope.SCOPE_ALL) {
         // Its claims so far name no commands, so they could not exclude those of a new filter.
         applications.recordUnfilteredClaims(
@@ -349,29 +351,30 @@ public final class SharedConsumers {
   }
 
   /**
-   * Leaves one state, with the highest epoch and cursors. Rules version 4, or filters that are no
+   * Leaves the state with the highest claimed cursor. Rules version 4, or filters that are no
    * longer used, can have left several.
    */
   private FailoverState.Builder mergeApplications() {
     List<FailoverState.Builder> merged =
         listApplications().stream()
             .map(state -> loadState(state.getSharedConsumer(), state.getSharedConsumer()))
+            .sorted(Comparator.comparingLong(FailoverState.Builder::getClaimedCursor).reversed())
             .toList();
     FailoverState.Builder state = merged.getFirst();
     for (FailoverState.Builder other : merged.subList(1, merged.size())) {
-      long finishedCursor = Math.max(state.getFinishedCursor(), other.getFinishedCursor());
+      // An active instance has run, or will run, every command that the other one has left.
+      if (other.getClaimedCursor() > state.getFinishedCursor()
+          || state.getInstanceId() == 0
+          || state.getScope() == CommandScope.SCOPE_FILTERED) {
+        state
+            .setEpoch(Math.max(state.getEpoch(), other.getEpoch()))
+            .setFinishedCursor(Math.max(state.getFinishedCursor(), other.getFinishedCursor()))
+            .clearInstanceId()
+            .clearReturnedCursors();
+      }
+      state.setRevision(Math.max(state.getRevision(), other.getRevision()) + 1);
       applications.recordSkippedBlocks(
-          CommandCursors.getCoveredSequence(
-              Math.min(state.getFinishedCursor(), other.getFinishedCursor())),
-          CommandCursors.getCoveredSequence(finishedCursor) + 1);
-      state
-          .setEpoch(Math.max(state.getEpoch(), other.getEpoch()))
-          .setRevision(Math.max(state.getRevision(), other.getRevision()) + 1)
-          .setClaimedCursor(Math.max(state.getClaimedCursor(), other.getClaimedCursor()))
-          .setFinishedCursor(finishedCursor)
-          .clearInstanceId()
-          .clearReturnedCursors()
-          .clearScope();
+          findPassedSequence(), CommandCursors.getCoveredSequence(state.getFinishedCursor()) + 1);
       states.remove(other.getSharedConsumer());
     }
     return state;
@@ -426,23 +429,47 @@ public final class SharedConsumers {
    * If every instance has left the group and it has pruned beyond their finished cursor, no stream
    * can resume there. An instance that has joined since then starts like a new consumer.
    */
-  private void restartIfAbandoned(Principal sender, FailoverState.Builder state) {
+  private void restartIfAbandoned(
+      Principal sender, FailoverUpdate update, FailoverState.Builder state) {
     long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
-    boolean isNewInstance =
-        group.rules.replicatesConsumerRoles()
-            ? !applications.isInstance(sender.index(), state.getSharedConsumer())
-            : finishedSequence < applications.getJoinSequence(sender.index());
-    if (state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER
-        && finishedSequence < group.retention.getPrunedSequence()
-        && isNewInstance) {
-      long cursor = skipToStart(sender.index());
-      state
-          .setRevision(state.getRevision() + 1)
-          .clearInstanceId()
-          .clearReturnedCursors()
-          .setClaimedCursor(Math.max(cursor, state.getClaimedCursor()))
-          .setFinishedCursor(cursor);
+    boolean isPruned = finishedSequence < group.retention.getPrunedSequence();
+    if (!hasScope(update)) {
+      if (state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER
+          && isPruned
+          && finishedSequence < applications.getJoinSequence(sender.index())) {
+        restartAfter(applications.findStartSequence(sender.index()), state);
+      }
+      return;
     }
+    if (!states.containsKey(state.getSharedConsumer())
+        || applications.isInstance(sender.index(), state.getSharedConsumer())) {
+      return;
+    }
+    boolean isUndeclared = state.getScope() == CommandScope.SCOPE_UNDECLARED;
+    long sequence = 0;
+    if (isPruned || (isUndeclared && state.getSharedConsumer() != update.getSharedConsumer())) {
+      // Under rules version 4, another index would have been a first start too.
+      sequence = applications.findStartSequence(sender.index());
+    } else if (isUndeclared
+        ? !hasKnownMember(state)
+        : !applications.hasInstanceBesides(state.getSharedConsumer(), sender.index())) {
+      // A subscriber may have run the commands since the last instance left.
+      sequence = applications.findSubscriberSequence();
+    }
+    if (sequence > finishedSequence) {
+      applications.recordSkippedBlocks(findPassedSequence(), sequence);
+      restartAfter(sequence, state);
+    }
+  }
+
+  private static void restartAfter(long sequence, FailoverState.Builder state) {
+    long cursor = CommandCursors.createBlockEnd(sequence);
+    state
+        .setRevision(state.getRevision() + 1)
+        .clearInstanceId()
+        .clearReturnedCursors()
+        .setClaimedCursor(Math.max(cursor, state.getClaimedCursor()))
+        .setFinishedCursor(cursor);
   }
 
   private void applyAction(Principal sender, FailoverUpdate update, FailoverState.Builder state) {
@@ -459,9 +486,15 @@ public final class SharedConsumers {
         && !tryBoundRestoredCommands(state)) {
       return;
     }
+    // A resource can pass from one filter to another, and its fencing token must still grow.
+    long lastEpoch =
+        listApplications().stream()
+            .filter(_ -> hasScope(update))
+            .mapToLong(FailoverState::getEpoch)
+            .reduce(state.getEpoch(), Math::max);
     state
         .setRevision(state.getRevision() + 1)
-        .setEpoch(state.getEpoch() + 1)
+        .setEpoch(lastEpoch + 1)
         .setInstanceId(update.getInstanceId())
         .setActiveConsumer(sender.index())
         .clearDeniedCursors()
@@ -479,9 +512,13 @@ public final class SharedConsumers {
         return false;
       }
     }
+    raiseToReconciledTimestamp(state);
+    return true;
+  }
+
+  private void raiseToReconciledTimestamp(FailoverState.Builder state) {
     state.setMaxRestoredTimestamp(
         Math.max(state.getMaxRestoredTimestamp(), holds.getReconciledTimestamp()));
-    return true;
   }
 
   /** Returns 0 without a restore, and while a reservation of the backup is unsettled. */
@@ -501,7 +538,11 @@ public final class SharedConsumers {
     if (!isActive(sender, update, state)) {
       return;
     }
-    long lastCursor = CommandCursors.createBlockEnd(group.sequence - 1);
+    // During a hold the instance keeps its epoch, so that no standby overtakes a running command.
+    long lastCursor =
+        hasScope(update) && holds.findUnreconciledGroup().isPresent()
+            ? state.getClaimedCursor()
+            : CommandCursors.createBlockEnd(group.sequence - 1);
     long claimed = Math.clamp(update.getClaimedCursor(), state.getClaimedCursor(), lastCursor);
     state
         .setRevision(state.getRevision() + 1)
@@ -514,6 +555,7 @@ public final class SharedConsumers {
           .filter(cursor -> cursor > state.getFinishedCursor() && cursor <= claimed)
           .forEach(state::addReturnedCursors);
       state.clearDeniedCursors();
+      raiseToReconciledTimestamp(state);
       for (CommandClaim claim : update.getClaimsList()) {
         if (!group.commandReports.tryClaim(state.getSharedConsumer(), claim.getCommand())) {
           state.addDeniedCursors(claim.getCursor());

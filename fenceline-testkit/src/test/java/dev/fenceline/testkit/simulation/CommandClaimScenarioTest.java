@@ -167,6 +167,21 @@ final class CommandClaimScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A shared consumer does not wait for the commands of another",
+      withExceptions = AssertionError.class)
+  void keepsTheOrderOfACraneThatTwoFiltersSelect() {
+    createCluster(1, ProtocolVersion.LATEST);
+    startInstance(1, OPTIONS.withMaxClaimedCommands(1).withResourceFilter(_ -> true));
+    commitCommands("slow", 2);
+    waitUntilStarted("slow-0", TAKEOVER_TIMEOUT);
+    startInstance(2, ExecutorOptions.forSharedConsumer(2).withResourceFilter(_ -> true));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(started).containsExactly("slow-0");
+  }
+
+  @Test
   void repeatsNoClaimOfAnExecutorThatHasSinceGotAFilter() {
     createCluster(1, ProtocolVersion.LATEST);
     first = startInstance(1, OPTIONS);
