@@ -50,7 +50,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,7 +185,7 @@ final class MovedZoneClientScenarioTest {
   @Test
   @ExpectedToFail(
       value = "A compensation has one part for each group, and a holder cannot be shortened",
-      withExceptions = CompletionException.class)
+      withExceptions = IllegalArgumentException.class)
   void compensatesLeasesWithLongNamesThatAMoveMergesBeyondTheLimit() {
     List<Effect> leases =
         IntStream.range(0, 256)
@@ -196,15 +195,20 @@ final class MovedZoneClientScenarioTest {
                         ClusterPlan.getZone(index % 2) + "/" + "b".repeat(115),
                         index,
                         index + 1,
-                        "h".repeat(128)))
+                        "%0128d".formatted(index)))
             .toList();
     scenario.awaitCommit(startCommit(0, "call", new Branch(leases)));
     freezeZone(2_000);
     sealZone();
     commitLine("after");
 
-    assertThat(scenario.awaitResult(getClient(0).compensate(Scenario.createId("call"))).status())
-        .isEqualTo(Compensation.Status.REVERSED);
+    CompletableFuture<Compensation> call = getClient(0).compensate(Scenario.createId("call"));
+    cluster.runUntil(Scenario.TIMEOUT, "the compensation has ended", call::isDone);
+    if (call.isCompletedExceptionally()
+        && call.exceptionNow() instanceof IllegalArgumentException oversized) {
+      throw oversized;
+    }
+    assertThat(call.join().status()).isEqualTo(Compensation.Status.REVERSED);
   }
 
   @Test
