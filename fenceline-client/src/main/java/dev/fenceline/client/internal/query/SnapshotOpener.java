@@ -77,12 +77,12 @@ public final class SnapshotOpener {
                 group,
                 passBarriers(selection, groupSegments, version)
                     .thenCompose(unused -> readTime(group, TimestampProof.getDefaultInstance()))));
-    CompletableFuture<List<Position>> targetPositions =
-        readTargetPosition(selection, shardMap, times.keySet());
+    CompletableFuture<List<TimestampProof>> targetTimes =
+        readTargetTime(selection, shardMap, times.keySet());
     CompletableFuture<ReadSnapshot> opened =
         awaitAll(times.values())
-            .thenCompose(unused -> raiseClocks(times))
-            .thenCompose(cursor -> targetPositions.thenApply(added -> addPositions(cursor, added)))
+            .thenCompose(unused -> targetTimes)
+            .thenCompose(added -> raiseClocks(times, added))
             .thenApply(
                 cursor ->
                     new SnapshotReader(dispatcher, sessions, selection, segments, version, cursor));
@@ -114,11 +114,11 @@ public final class SnapshotOpener {
   }
 
   /**
-   * Returns a current position in the target of an open move of the selection, since that of the
+   * Returns the time of the target of an open move of the selection, since the position of the
    * move's start may be pruned. The final barriers show that it precedes the activation. The list
    * is empty if the target does not answer, which must not fail a snapshot of the source.
    */
-  private CompletableFuture<List<Position>> readTargetPosition(
+  private CompletableFuture<List<TimestampProof>> readTargetTime(
       ResourceSelection selection, ShardMap shardMap, Set<Integer> groups) {
     ZoneMove move = shardMap.findOpenMove();
     if (move == null
@@ -135,7 +135,7 @@ public final class SnapshotOpener {
                     new GroupTimeCall(
                         sessions, move.target(), nonce, TimestampProof.getDefaultInstance()),
                     Duration.ofNanos(Timing.STALL_NANOS)))
-        .handle((time, failure) -> failure == null ? List.of(getPosition(time)) : List.of());
+        .handle((time, failure) -> failure == null ? List.of(time) : List.of());
   }
 
   private static boolean isMoved(ResourceSelection selection, ShardMap shardMap, ZoneMove move) {
@@ -143,11 +143,6 @@ public final class SnapshotOpener {
         ? named.resources().stream().anyMatch(resource -> shardMap.isMovedBy(resource, move))
         : MovedZoneStreams.listMoves(shardMap, ((ResourceSelection.Prefix) selection).prefix())
             .contains(move);
-  }
-
-  private static SnapshotCursor addPositions(SnapshotCursor cursor, List<Position> added) {
-    return new SnapshotCursor(
-        cursor.timestamp(), Stream.concat(cursor.positions().stream(), added.stream()).toList());
   }
 
   private static Position getPosition(TimestampProof time) {
@@ -228,16 +223,17 @@ public final class SnapshotOpener {
 
   /**
    * Makes every group pass the highest of the clocks, so that none can commit below it. The cursor
-   * keeps the first positions, which no effect above that timestamp precedes.
+   * keeps the first positions, which no effect above that timestamp precedes. So the highest
+   * includes {@code targetTimes}, whose groups are not read and need not pass it.
    */
   private CompletableFuture<SnapshotCursor> raiseClocks(
-      Map<Integer, CompletableFuture<TimestampProof>> times) {
+      Map<Integer, CompletableFuture<TimestampProof>> times, List<TimestampProof> targetTimes) {
     TimestampProof highest =
-        times.values().stream()
-            .map(CompletableFuture::join)
+        Stream.concat(times.values().stream().map(CompletableFuture::join), targetTimes.stream())
             .max(Comparator.comparingLong(TimestampProof::getTimestamp))
             .orElseThrow();
     List<Position> positions = new ArrayList<>();
+    targetTimes.forEach(time -> positions.add(getPosition(time)));
     List<CompletableFuture<TimestampProof>> raised = new ArrayList<>();
     times.forEach(
         (group, time) -> {
