@@ -92,8 +92,8 @@ final class StatusExchange {
         && Rank.fromBlockId(vote.getBlock()).isAbove(Rank.fromBlockId(link.lastVote.getBlock()))) {
       link.lastVote = vote;
       if (context.state.firstPeerVotes.putIfAbsent(peer.index, vote) == null) {
+        // It is durable before this replica's next commit vote, so it needs no sync of its own.
         context.log.appendVotingState();
-        context.log.sync(() -> {});
       }
     }
     boolean isNewProbe = status.getProbeNonce() != link.replyNonce;
