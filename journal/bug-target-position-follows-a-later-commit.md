@@ -7,4 +7,4 @@ So the target could have a commit above the timestamp and before the position, w
 
 **Fix.** The timestamp is the highest of all clocks that give a position, and the snapshot's groups are raised to it. That can cost one more round during a move.
 
-**Test.** `ZoneMoveSimulationTest`, by that seed.
+**Test.** That seed passed with the fix. The other change no longer shifts it, so `MovedZoneClientScenarioTest.coversTheCommitsBeforeTheTargetsPositionWithTheSnapshotsTimestamp` scripts the case.

@@ -282,14 +282,21 @@ class ResponseTest(unittest.TestCase):
         self.assertEqual([next(watch) for _ in range(3)], [stalled, stalled, ResumedEvent("b", 1)])
         self.assertEqual(self.targets, ["/readyz", "/v1/effects?prefix=T01%2F&cursor=a"])
 
-    @unittest.expectedFailure
-    def test_moves_a_watch_from_a_gateway_that_reaches_only_other_groups(self) -> None:
+    def read_watch_of_partitioned_gateway(self) -> list[object]:
         stall = format_event("stalled", "a", group=1, lag_ms=60_000, detail="down")
         head = STREAM_HEAD + format_event("position", "a")
         partitioned = self.start_server(head + 10 * stall, format_response(200, {}))
         healthy = self.start_server(head + 10 * format_event("position", "b"))
         watch = self.create_client(partitioned, healthy).watch_effects("T01/")
-        self.assertIn(PositionEvent("b"), [next(watch) for _ in range(10)])
+        return [next(watch) for _ in range(10)]
+
+    def test_reports_the_stall_of_a_gateway_that_reaches_only_other_groups(self) -> None:
+        """It fails on a broken setup, which the expected failure below would hide."""
+        self.assertIsInstance(self.read_watch_of_partitioned_gateway()[0], StalledEvent)
+
+    @unittest.expectedFailure
+    def test_moves_a_watch_from_a_gateway_that_reaches_only_other_groups(self) -> None:
+        self.assertIn(PositionEvent("b"), self.read_watch_of_partitioned_gateway())
 
     def test_closes_a_waiting_watch_from_another_thread(self) -> None:
         events = format_event("position", "a") + format_event("position", "b")

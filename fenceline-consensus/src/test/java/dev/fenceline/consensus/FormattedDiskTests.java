@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A formatted disk claims that its replica has never voted, also if it is a second copy. */
 final class FormattedDiskTests {
@@ -30,6 +33,31 @@ final class FormattedDiskTests {
     assertThat(reinstalled.isActive()).isFalse();
     group.waitUntil("the replica rejoins", reinstalled::isActive, 30 * SECOND);
     assertThat(reinstalled.application.committed.getEpoch()).isGreaterThan(forgottenEpoch + 6);
+  }
+
+  /** The replica votes once, and loses its disk before its next status. */
+  @Nested
+  final class EarlyLoss {
+    private final TestGroup group = new TestGroup(1, Map.of());
+    private final TestReplica reinstalled = group.getReplica(6);
+
+    @BeforeEach
+    void reinstallAfterTheFirstVote() {
+      group.replicas.forEach(TestReplica::start);
+      group.waitUntilAllActive();
+      group.commitRequest(SECOND);
+      reinstalled.kill();
+      group.commitRequest(SECOND);
+      group.runFor(SECOND);
+      reinstalled.restartOn(new TestDisk());
+      group.runFor(10 * MILLISECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "No peer has learned a vote", withExceptions = AssertionError.class)
+    void detectsTheSecondFormattedDisk() {
+      assertThat(reinstalled.disk.mayHaveLostRecords).isTrue();
+    }
   }
 
   @Test

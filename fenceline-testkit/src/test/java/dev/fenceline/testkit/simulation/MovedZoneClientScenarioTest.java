@@ -378,6 +378,26 @@ final class MovedZoneClientScenarioTest {
   }
 
   @Test
+  void coversTheCommitsBeforeTheTargetsPositionWithTheSnapshotsTimestamp() {
+    startMove();
+    commitCurrentLine(ZONE, "learns-the-move");
+    cluster.listReplicas(1).forEach(replica -> replica.getHost().moveClock(1_000));
+    String zone = ClusterPlan.getZone(1);
+    Branch line = Branch.of(new Effect.PostLedgerLine(zone + "/account", 1, 0, ""));
+    Outcome.Committed commit =
+        scenario.awaitCommit(
+            getClient(1).commit(getClient(1).createDecisionId(zone, "ahead"), List.of(line)));
+
+    SnapshotCursor cursor =
+        scenario
+            .awaitResult(getClient(0).openReadSnapshot(ResourceSelection.ofPrefix(ACCOUNT)))
+            .getCursor();
+
+    assertThat(cursor.positions()).extracting(Position::getGroup).containsExactly(0, 1);
+    assertThat(cursor.timestamp()).isGreaterThanOrEqualTo(commit.commitTimestamp());
+  }
+
+  @Test
   void opensASnapshotOfAMovingZoneWhoseTargetIsDown() {
     startMove();
     scenario.dropFrames((sender, _, _) -> sender.isReplicaOf(1));

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,7 +65,9 @@ final class OutageAdmissionTest extends ScriptedTestBase {
       value = "Aborts bypass the admission window",
       withExceptions = AssertionError.class)
   void refusesAbortsBeyondAFullWindow() {
-    IntStream.range(0, 100).forEach(index -> assertThat(abortDecision()).isNotDone());
+    if (Stream.generate(this::abortDecision).limit(100).anyMatch(CompletableFuture::isDone)) {
+      throw new IllegalStateException("an abort has ended although its group is silent");
+    }
     cluster.scheduler.advance(3000);
 
     Throwable failure =
