@@ -71,7 +71,8 @@ public record PartStatus(int group, MissingPart missing, State state, String det
         + (missing.getMovedSelectorsCount() == 0
             ? ""
             : "; a zone move has copied any effects in "
-                + String.join(" and ", missing.getMovedSelectorsList()));
+                + String.join(" and ", missing.getMovedSelectorsList())
+                + ", so never commit those again");
   }
 
   /** Returns one line for a terminal. */

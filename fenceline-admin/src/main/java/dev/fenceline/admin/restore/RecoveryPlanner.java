@@ -76,6 +76,14 @@ final class RecoveryPlanner {
       }
       return;
     }
+    // A compensation proves that its original has committed, but does not name the winner.
+    if (decision.key.getIsCompensation()
+        && outcome.getKind() == OutcomeKind.COMMITTED
+        && scan.suspendedGroups().containsKey(decision.homeGroup)
+        && !decision.counterpartState.getIsPruned()
+        && findCounterpartKind(decision) == OutcomeKind.OUTCOME_KIND_UNSPECIFIED) {
+      getGroup(decision.homeGroup).addLostOutcomes(decision.getCounterpart());
+    }
     if (decision.hasLostVote) {
       plan.addVotedOutcomesBuilder().setDecision(decision.key).setOutcome(outcome);
     }
@@ -216,12 +224,17 @@ final class RecoveryPlanner {
   }
 
   private boolean isCompensated(ScannedDecision decision) {
-    ScannedDecision compensation = scan.decisions().get(Restores.getCompensation(decision.key));
+    return decision.key.getIsCompensation()
+        || findCounterpartKind(decision) == OutcomeKind.COMMITTED;
+  }
+
+  private OutcomeKind findCounterpartKind(ScannedDecision decision) {
+    ScannedDecision counterpart = scan.decisions().get(decision.getCounterpart());
     DecisionOutcome outcome =
-        compensation == null
-            ? decision.compensationState.getOutcome()
-            : ProvenOutcomes.findOutcome(scan, compensation);
-    return outcome != null && outcome.getKind() == OutcomeKind.COMMITTED;
+        counterpart == null
+            ? decision.counterpartState.getOutcome()
+            : ProvenOutcomes.findOutcome(scan, counterpart);
+    return outcome == null ? OutcomeKind.OUTCOME_KIND_UNSPECIFIED : outcome.getKind();
   }
 
   /** A reconstructed outcome lacks the other fields. */

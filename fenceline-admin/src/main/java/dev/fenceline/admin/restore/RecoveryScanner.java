@@ -443,15 +443,13 @@ final class RecoveryScanner {
               .readStates(
                   group,
                   homed.stream()
-                      .flatMap(
-                          decision ->
-                              Stream.of(decision.key, Restores.getCompensation(decision.key)))
+                      .flatMap(decision -> Stream.of(decision.key, decision.getCounterpart()))
                       .map(key -> WinnerPart.newBuilder().setDecision(key).build())
                       .toList())
               .iterator();
       for (ScannedDecision decision : homed) {
         decision.homeState = states.next();
-        decision.compensationState = states.next();
+        decision.counterpartState = states.next();
       }
     }
   }

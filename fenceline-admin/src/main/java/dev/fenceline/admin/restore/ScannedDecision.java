@@ -99,8 +99,8 @@ final class ScannedDecision {
 
   DecisionState homeState = DecisionState.getDefaultInstance();
 
-  /** The state of the decision's compensation in the home. */
-  DecisionState compensationState = DecisionState.getDefaultInstance();
+  /** The state of {@link #getCounterpart} in the home. */
+  DecisionState counterpartState = DecisionState.getDefaultInstance();
 
   private long lowestLeaseEnd = RetentionPolicy.UNKNOWN_LEASE_END;
   private boolean isPrunedInAnyGroup;
@@ -108,6 +108,11 @@ final class ScannedDecision {
   ScannedDecision(DecisionKey key, int homeGroup) {
     this.key = key;
     this.homeGroup = homeGroup;
+  }
+
+  /** Returns the compensation of an original, and the original of a compensation. */
+  DecisionKey getCounterpart() {
+    return key.toBuilder().setIsCompensation(!key.getIsCompensation()).build();
   }
 
   /** Takes the state of a group that has or may have a part of the winner. */

@@ -286,6 +286,18 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
     assertMissing(0, run);
   }
 
+  @Test
+  void advisesNoSecondCommitOfMovedEffectsAfterAnotherRestore() throws IOException {
+    commitInOtherZone(createLine(0));
+    moveZone(0, 1);
+    restoreGroup(0, 1);
+    resumeGroups(List.of());
+    restoreGroup(0, 1);
+
+    assertThat(resumeGroups(List.of()).summary())
+        .contains("any effects in T01/z0, so never commit those again");
+  }
+
   /** Restores the source of a move that has copied a commit, but is not sealed. */
   private Planner.Run loseCopiedCommit() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, createLine(0));
@@ -316,7 +328,7 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
             .build();
     Planner.Run run = planner.startAttempt(decision, false, List.of(List.of(effects)));
     planner.deliverMessages(_ -> true);
-    return run;
+    return requireCommit(run);
   }
 
   private ZoneMove moveZone(int source, int target) throws IOException {

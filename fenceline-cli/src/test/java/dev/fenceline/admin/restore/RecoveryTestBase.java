@@ -88,6 +88,14 @@ abstract class RecoveryTestBase {
     }
   }
 
+  /** Returns {@code run}, or throws like {@link #acceptOrThrow} unless it has committed. */
+  Planner.Run requireCommit(Planner.Run run) {
+    if (readOutcome(run).getKind() != OutcomeKind.COMMITTED) {
+      throw new IllegalStateException(run.getDecision() + " has not committed");
+    }
+    return run;
+  }
+
   /** Runs an acceptance that dies at the first step that {@code isLast} selects. */
   void interruptAcceptance(List<String> files, Predicate<RestoreRequest> isLast) {
     cluster.isStepLost = (_, step) -> isLast.test(step);

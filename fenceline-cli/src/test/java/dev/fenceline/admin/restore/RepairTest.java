@@ -471,6 +471,20 @@ class RepairTest extends RecoveryTestBase {
     assertThat(readBalance(2)).isOne();
   }
 
+  @Test
+  void givesNoSecondWinnerToADecisionOfWhichOnlyTheCompensationSurvives() throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLine(0));
+    Planner.Run compensation = commitMarker(run);
+    loseGroups(0);
+    resumeGroups(saveCertificates(compensation));
+
+    Planner.Run rival = planner.retryDecision(run, false, List.of(List.of(createLease(0, 0))));
+    planner.deliverMessages(_ -> true);
+
+    assertThat(rival.certificate).isEmpty();
+    assertUnapplied(0, rival);
+  }
+
   private long readLastLeaseEnd(Planner.Run run) {
     Request.Builder lookup = Request.newBuilder();
     lookup.getAbortBuilder().setDecision(run.getDecision());

@@ -213,7 +213,7 @@ class RestoreLimitsTest extends RecoveryTestBase {
   }
 
   private Planner.Run loseRecordedCommit() {
-    Planner.Run run = planner.commitEffects(0, false, Planner.createLine(0));
+    Planner.Run run = requireCommit(planner.commitEffects(0, false, Planner.createLine(0)));
     cluster.recordBlocks(0);
     loseGroups(0);
     cluster.isLedgerRemoved = true;

@@ -150,6 +150,7 @@ final class GroupCheck {
   private void addApplied(ByteString result) {
     Applied applied = StreamBlock.parseResult(result).getApplied();
     parts.addApplied(applied);
+    repairs.addApplied(applied);
     if (replay != null) {
       replay.replayBranch(movedZones == null ? applied : movedZones.takeMovedEffects(applied));
     }

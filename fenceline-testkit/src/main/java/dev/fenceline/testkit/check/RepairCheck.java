@@ -2,12 +2,16 @@ package dev.fenceline.testkit.check;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.ledger.state.CommitPosition;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.MissingPart;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -25,6 +29,9 @@ final class RepairCheck {
 
   private final Map<DecisionKey, DecisionOutcome> commits = new HashMap<>();
 
+  /** By repair, the zones whose effects it must omit. */
+  private final Map<DecisionKey, List<String>> movedSelectors = new HashMap<>();
+
   RepairCheck(int group, GroupHistory history, GroupParts parts, CheckReport report) {
     this.group = group;
     this.history = history;
@@ -34,6 +41,9 @@ final class RepairCheck {
 
   /** A later plan marks a part again, and may be the first to know its digest. */
   void addMissingPart(MissingPart missing) {
+    if (missing.getMovedSelectorsCount() > 0 && missing.hasRepair()) {
+      movedSelectors.put(missing.getRepair(), missing.getMovedSelectorsList());
+    }
     if (missing.hasRepair()
         && Restores.findPart(missing.getOutcome(), group).isPresent()
         && missingParts.putIfAbsent(missing.getRepair(), missing) == null) {
@@ -46,6 +56,18 @@ final class RepairCheck {
     if (RepairIds.isRepair(decision)) {
       commits.put(decision, outcome);
       matchRepair(decision);
+    }
+  }
+
+  void addApplied(Applied applied) {
+    for (String selector : movedSelectors.getOrDefault(applied.getDecision(), List.of())) {
+      if (PartCodec.decodePart(applied.getPart().toByteArray()).stream()
+          .anyMatch(effect -> ZoneMove.matchesName(selector, effect.resource()))) {
+        report.addViolation(
+            Promise.P3,
+            "the repair %s in group=%d repeats an effect that the move of %s has copied"
+                .formatted(CommitPosition.formatDecision(applied.getDecision()), group, selector));
+      }
     }
   }
 

@@ -163,9 +163,7 @@ final class RecoveryOperator {
             needsAllFiles = true;
             return null;
           }
-          if (waiverIds.stream().anyMatch(id -> id.contains(":move-"))) {
-            oracle.observeMoveWaiver();
-          }
+          waiverIds.forEach(this::observeWaiver);
           waiverIds.forEach(
               id -> countEvent.accept("waiver." + id.replaceAll("^\\d+:|-[0-9a-f]+$", "")));
           if (!waiverIds.isEmpty()) {
@@ -189,6 +187,18 @@ final class RecoveryOperator {
         });
   }
 
+  private void observeWaiver(String waiverId) {
+    if (waiverId.contains(":move-")) {
+      oracle.observeMoveWaiver(Integer.parseInt(waiverId.substring(waiverId.lastIndexOf('-') + 1)));
+    } else if (waiverId.contains(":group-")) {
+      // A group prunes blocks by their age alone, and dates only once the other groups have settled
+      // them.
+      oracle.raiseRetainedDate(
+          cluster.getTrueTimeMillis() / 1000
+              - cluster.getConfig().getSetting(Setting.RETENTION_SECONDS));
+    }
+  }
+
   private boolean isLossExpected(String waiverId) {
     if (waiverId.contains(":votes-")) {
       return cluster.getPlan().initialVersion() == ProtocolVersion.V3
@@ -201,11 +211,13 @@ final class RecoveryOperator {
     if (waiverId.contains(":group-")) {
       return cluster.getPlan().settings().containsKey(Setting.RETENTION_SECONDS);
     }
-    // A move without a shard lacks its names only if it has not ended by itself. A backup without
-    // blocks cannot show that there was no shard.
-    return lacksShard
-        ? waiverId.endsWith(":move-" + interruptedMoveId) || waiverId.endsWith(":external-service")
-        : !hasExternalService();
+    if (waiverId.contains(":move-")) {
+      // A move without a shard lacks its names only if it has not ended by itself.
+      return lacksShard ? waiverId.endsWith(":move-" + interruptedMoveId) : !hasExternalService();
+    }
+    // This operator passes no backup, and one without blocks cannot show that there was no shard.
+    return !hasExternalService()
+        && (waiverId.endsWith(":external-service") || waiverId.endsWith(":backup"));
   }
 
   /** Must precede each restart of a group. */

@@ -7,7 +7,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
@@ -376,10 +375,7 @@ final class RestoreSimulation {
     // A replica's status omits the reservations that a block without a commit proof has ended.
     cluster.runFor(Duration.ofSeconds(2));
     cluster.runUntilClear(Simulation.PROGRESS_TIMEOUT, this::findUnsettledNode);
-    Long retentionSeconds = cluster.getPlan().settings().get(Setting.RETENTION_SECONDS);
-    if (retentionSeconds != null) {
-      oracle.setRetainedDate(cluster.getTrueTimeMillis() / 1000 - retentionSeconds);
-    }
+
     oracle.checkSettledState(operator.hasExternalService());
   }
 

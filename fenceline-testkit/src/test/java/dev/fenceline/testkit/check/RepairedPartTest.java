@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.RepairIds;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.testkit.fixture.SampleBranch;
 import java.util.List;
@@ -78,6 +79,39 @@ final class RepairedPartTest extends CheckTestBase {
     commitRepair(
         createRepair(original, new Effect.PostLedgerLine(account, 2, 0, "")), original.getId());
     assertViolates(Promise.P3, "has other effects than its part");
+  }
+
+  @Test
+  void failsP3OnARepairOfAnEffectThatAMoveHasCopied() throws Exception {
+    Result.Builder moved = mark.toBuilder();
+    moved
+        .getRestoreBuilder()
+        .getRecordedMissingPartBuilder()
+        .addMovedSelectors(account.substring(0, account.lastIndexOf('/')));
+    remote.appendBlock(moved.build());
+    commitRepair(repair, original.getId());
+
+    assertViolates(Promise.P3, "repeats an effect that the move of");
+  }
+
+  @Test
+  void takesOnlyALateVerdictForTheRecordOfAnEarlierOutcome() throws Exception {
+    remote.appendBlock(mark);
+    commitRepair(repair, original.getId());
+    Result.Builder abort = Result.newBuilder();
+    abort
+        .getVerdictBuilder()
+        .setDecision(repair.decision().toBuilder().setName("late"))
+        .setIsLate(true)
+        .getOutcomeBuilder()
+        .setKind(OutcomeKind.ABORTED)
+        .setSequence(1);
+    remote.appendBlock(abort.build());
+    assertPasses();
+
+    abort.getVerdictBuilder().setIsLate(false).getDecisionBuilder().setName("repeated");
+    remote.appendBlock(abort.build());
+    assertViolates(Promise.P1, "repeats an outcome");
   }
 
   private SampleBranch createRepair(SampleBranch lost, Effect effect) {

@@ -13,7 +13,6 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -22,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneRestoreScenarioTest {
   private final Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
@@ -54,22 +54,46 @@ class ZoneRestoreScenarioTest {
 
   @Test
   void appliesARetryOnceAfterARestoreOfTheSourceWithoutARecord(@TempDir Path directory) {
-    List<DecisionId> decisions = new ArrayList<>();
-    for (int group = 0; group < 2; group++) {
-      decisions.add(findDecisionIn(group));
-      scenario.awaitCommit(commitLine(decisions.getLast(), group));
-    }
-    ZoneMove move = moveZone();
-    operator.loseExternalService();
-    backups.get(move.source()).restartFromLastBackup();
-    acceptRestore(directory, move.source());
-    cluster.runFor(Duration.ofSeconds(10));
+    List<DecisionId> decisions = List.of(findDecisionIn(0), findDecisionIn(1));
+    ZoneMove move = loseMovedCommit(decisions, directory);
 
     scenario.awaitCommit(commitLine(decisions.get(move.source()), move.source()));
 
     FencelineClient client = cluster.getCoordinator(0).getClient();
     assertThat(scenario.awaitResult(client.readResource(getAccount(move.source()))).balance())
         .isEqualTo(1 + move.source());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No group has the record of the effects to reverse",
+      withExceptions = AssertionError.class)
+  void compensatesAPartThatOnlyTheTargetHas(@TempDir Path directory) {
+    List<DecisionId> decisions = List.of(findDecisionIn(0), findDecisionIn(1));
+    ZoneMove move = loseMovedCommit(decisions, directory);
+
+    var compensation =
+        cluster.getCoordinator(0).getClient().compensate(decisions.get(move.source()));
+    cluster.runUntil(Scenario.TIMEOUT, "the compensation ends", compensation::isDone);
+
+    if (compensation.isCompletedExceptionally()
+        && !compensation.exceptionNow().toString().contains("EFFECTS_LOST")) {
+      throw new IllegalStateException(compensation.exceptionNow());
+    }
+    assertThat(compensation).isCompleted();
+  }
+
+  /** Commits the decision of each group, moves a zone, and restores its source. */
+  private ZoneMove loseMovedCommit(List<DecisionId> decisions, Path directory) {
+    for (int group = 0; group < 2; group++) {
+      scenario.awaitCommit(commitLine(decisions.get(group), group));
+    }
+    ZoneMove move = moveZone();
+    operator.loseExternalService();
+    backups.get(move.source()).restartFromLastBackup();
+    acceptRestore(directory, move.source());
+    cluster.runFor(Duration.ofSeconds(10));
+    return move;
   }
 
   /** Returns a decision whose home is in {@code group}, outside the zone that the test moves. */

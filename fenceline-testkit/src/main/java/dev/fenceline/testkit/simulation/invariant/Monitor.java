@@ -3,6 +3,7 @@ package dev.fenceline.testkit.simulation.invariant;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.engine.retention.StoredHistory;
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -175,6 +176,10 @@ public final class Monitor {
       Principal replica, long sequence, StateReader reader, boolean isSnapshot) {
     snapshotCount += isSnapshot ? 1 : 0;
     reasons.observeRules(replica.group(), sequence, StoredHistory.readRulesVersion(reader));
+    if (restoreOracle != null) {
+      restoreOracle.raiseRetainedDate(
+          KeySpace.loadEngineRow(reader).getRetention().getPrunedBeforeDate());
+    }
     long retainedSequence = StoredHistory.readFirstRetainedSequence(reader);
     if (retainedSequence > 1) {
       prunedCheckpointCount++;

@@ -81,8 +81,8 @@ public final class RestoreOracle {
   /** Every certified outcome that a planner has got. */
   private final Map<Certificate, Verdict> certificates = new LinkedHashMap<>();
 
-  /** The operator has accepted that effects which a move has copied can apply again. */
-  private boolean isMoveWaived;
+  /** The operator has accepted that the effects which these moves have copied can apply again. */
+  private final Set<Integer> waivedMoveIds = new HashSet<>();
 
   /** A group may have pruned the decisions with a lower date. */
   private long retainedDate;
@@ -136,7 +136,8 @@ public final class RestoreOracle {
             && status.getSeal().getSequence() == receipt.getSequence()) {
           sealedEffects.put(
               move.id(),
-              readContents(List.of(chains.get(move.source())))
+              // checkSafety reports the violations of this chain.
+              new ChainContents(new Violations(), shardMap, List.of(chains.get(move.source())))
                   .collectCommitTimestamps(resource -> shardMap.isMovedBy(resource, move)));
         }
       }
@@ -144,11 +145,12 @@ public final class RestoreOracle {
   }
 
   /** Returns the commit timestamp of each effect that a completed move has copied, by its id. */
-  private Map<String, Long> collectCopiedEffects() {
+  private Map<String, Long> collectCopiedEffects(Set<Integer> ignoredMoveIds) {
     Map<String, Long> copied = new TreeMap<>();
     sealedEffects.forEach(
         (moveId, effects) -> {
-          if (membership.getConfig().log().findZoneSeal(moveId) != null) {
+          if (membership.getConfig().log().findZoneSeal(moveId) != null
+              && !ignoredMoveIds.contains(moveId)) {
             copied.putAll(effects);
           }
         });
@@ -160,15 +162,15 @@ public final class RestoreOracle {
         certificate, VoteCertificates.parseAnyFormat(certificate).result().getVerdict());
   }
 
-  public void observeMoveWaiver() {
-    isMoveWaived = true;
+  public void observeMoveWaiver(int moveId) {
+    waivedMoveIds.add(moveId);
   }
 
   /**
    * Exempts the decisions with a date below {@code date} from the checks of outcomes and losses.
    */
-  public void setRetainedDate(long date) {
-    retainedDate = date;
+  public void raiseRetainedDate(long date) {
+    retainedDate = Math.max(retainedDate, date);
   }
 
   /** Takes a certificate that a finished command has neither refused nor found to be pruned. */
@@ -306,17 +308,17 @@ public final class RestoreOracle {
 
   private ChainContents checkSafety() {
     ChainContents contents = readContents(chains);
-    Map<String, Long> copiedEffects = collectCopiedEffects();
+    Map<String, Long> copiedEffects = collectCopiedEffects(Set.of());
     contents.movedReversals.forEach(
         reversal -> checkMovedReversal(contents, copiedEffects, reversal));
-    copiedEffects.forEach(
-        (id, timestamp) ->
-            violations.check(
-                isMoveWaived
-                    || timestamp.equals(contents.commitTimestamps.getOrDefault(id, timestamp)),
-                Invariant.AT_MOST_ONCE,
-                "%s is applied again after a move has copied it",
-                id));
+    collectCopiedEffects(waivedMoveIds)
+        .forEach(
+            (id, timestamp) ->
+                violations.check(
+                    timestamp.equals(contents.commitTimestamps.getOrDefault(id, timestamp)),
+                    Invariant.AT_MOST_ONCE,
+                    "%s is applied again after a move has copied it",
+                    id));
     // The chains lack the versions that only a move's pages have kept.
     contents.versions.keySet().stream()
         .filter(
@@ -352,7 +354,7 @@ public final class RestoreOracle {
           }
         });
     Set<String> appliedIds = new HashSet<>(contents.effectIds);
-    appliedIds.addAll(collectCopiedEffects().keySet());
+    appliedIds.addAll(collectCopiedEffects(Set.of()).keySet());
     contents.verdicts.forEach(
         (decision, outcome) ->
             partsByBranchId
