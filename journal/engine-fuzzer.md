@@ -23,10 +23,11 @@ It found three bugs, and no exception:
 | bug | cause | test |
 | --- | --- | --- |
 | After a restart, leases that a restore had reinstated got other origins than on a running replica, so a compensation could have split the group. | The redo log has one list of origins for a block. A commit of rules version 1 added none, and its replay took those of the next commit. | `RedoLogTest` |
-| The effects of a commit from rules version 3 were pruned 393 days before its `retained_until`. | Its last chain left the backlog in the block of the migration's last step, which saw it neither there nor in its row. | `LeaseRetentionTest.keepsAPartlyAppliedCommitThatLeavesTheBacklogInTheLastBlockOfTheMigration` |
+| The effects of a commit from rules version 3 were pruned 393 days before its `retained_until`. | Its last chain left the backlog in the block of the migration's last step, which saw it neither there nor in its row. A later run showed a second way: while the migration waited for such a commit, pruning passed its first result. | `LeaseRetentionTest.keepsAPartlyAppliedCommitThatLeavesTheBacklogInTheLastBlockOfTheMigration` |
 | A repair got a second certified outcome, `ABORTED`. | An imported abort, or a planner's commit under the repair's name, is pruned before the mark of the missing part. A later compensation then aborted the repair again. It now gets a reply without an outcome, since the pruned date already excludes the repair. | `LeaseRetentionTest.recordsNoSecondOutcomeForARepairWhoseDateIsPruned` |
 
 The fixes need rules version 5. All three showed only in restore seeds, in 5 runs. After the first two fixes, 120 restore seeds and 80 zone-move seeds passed with 12 rounds each, and the third bug was the only failure in 600 seeds with 6 rounds.
+One failure was a false alarm: the check compared `retained_until` with a wall clock that had stepped back. It now uses the group clock.
 One round added 4 to 11% to the CPU time of 100 seeds (216 s against 195 and 209 s, on an overloaded machine).
 
 ## An exception in execution still stops the replica

@@ -454,8 +454,10 @@ class LeaseRetentionTest {
         .containsExactly(1L, 1L);
   }
 
-  @Test
-  void keepsAPartlyAppliedCommitThatLeavesTheBacklogInTheLastBlockOfTheMigration() {
+  @ParameterizedTest
+  @ValueSource(longs = {2, 10 * RETENTION_SECONDS})
+  void keepsAPartlyAppliedCommitThatLeavesTheBacklogInTheLastBlockOfTheMigration(
+      long queuedSeconds) {
     setRules(RulesVersion.V3);
     Attempt blocker = cluster.createAttempt(postLine(ACCOUNT, 1));
     cluster.reserveAttempt(1, blocker);
@@ -463,6 +465,7 @@ class LeaseRetentionTest {
     cluster.timeMs += 1_100;
     setRules(RulesVersion.V5);
     migrateDecisions();
+    pruneAt(START_TIME + queuedSeconds);
     cluster.cancelAttempt(blocker);
     assertThat(participant.engine.isBacklogDue()).isTrue();
     migrateDecisions();

@@ -83,7 +83,12 @@ public final class DecisionMigration {
 
   /** Returns the first date that may have a commit left to move. */
   long getNextDate() {
-    return isComplete() ? Long.MAX_VALUE : KeySpace.getNumber(getNextKey());
+    if (isComplete()) {
+      return Long.MAX_VALUE;
+    }
+    long date = KeySpace.getNumber(getNextKey());
+    // After the last row, a partly applied commit of any date is left, whose results have no copy.
+    return date == Long.MAX_VALUE && rules.holdsPruningForPartlyAppliedCommits() ? 0 : date;
   }
 
   /** Returns the named row that the dated rows of a decision amount to, without storing it. */

@@ -282,6 +282,11 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
+  /** Nothing is pruned while the migration waits for a partly applied commit. */
+  public boolean holdsPruningForPartlyAppliedCommits() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean releasesStaleImplicitDates() {
     return version.isAtLeast(V4);
   }

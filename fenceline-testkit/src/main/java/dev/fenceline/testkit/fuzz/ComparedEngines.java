@@ -78,7 +78,7 @@ final class ComparedEngines {
     boolean hasCurrentRules = engine.getRulesVersion() == RulesVersion.CURRENT;
     BlockOutput output = executeAndStore(engine, rows, block);
     if (hasCurrentRules) {
-      outcomes.checkBlock(block, output.results());
+      outcomes.checkBlock(block, output.results(), engine.getGroupClockMs(block.timeMs()));
     }
     BlockOutput laggingOutput = laggingEngine.executeBlock(block);
     checkResults(violations, "without its latest checkpoints", output.results(), laggingOutput);

@@ -23,7 +23,7 @@ final class OutcomeCheck {
   private final int group;
   private final Violations violations;
   private final Map<DecisionKey, Verdict> verdicts = new HashMap<>();
-  private long highestTimeSeconds;
+  private long clockSeconds;
 
   OutcomeCheck(RetentionPolicy policy, int group, Violations violations) {
     this.policy = policy;
@@ -31,9 +31,12 @@ final class OutcomeCheck {
     this.violations = violations;
   }
 
-  /** Requires the current rules, since earlier ones must replay their mistakes. */
-  void checkBlock(BlockInput block, BlockResults results) {
-    highestTimeSeconds = Math.max(highestTimeSeconds, block.timeMs() / 1000);
+  /**
+   * Requires the current rules, since earlier ones must replay their mistakes. The retention passes
+   * on {@code groupClockMs}, which keeps running after the wall clocks have stepped back.
+   */
+  void checkBlock(BlockInput block, BlockResults results, long groupClockMs) {
+    clockSeconds = groupClockMs / 1000;
     Iterator<ByteString> replies = results.getResultsList().iterator();
     for (ParsedBatch batch : block.batches()) {
       for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
@@ -72,12 +75,12 @@ final class OutcomeCheck {
         verdict);
     violations.check(
         answer.getRefusal().getCode() != ErrorCode.DATE_OUT_OF_RETENTION
-            || highestTimeSeconds >= policy.computeRetainedUntil(verdict),
+            || clockSeconds >= policy.computeRetainedUntil(verdict),
         Violations.Invariant.RETENTION,
         "group=%d refuses %s at time=%d, before the retained_until of %s",
         group,
         query,
-        highestTimeSeconds,
+        clockSeconds,
         verdict);
   }
 }
