@@ -193,10 +193,14 @@ final class RecoveryOperator {
     } else if (waiverId.contains(":group-")) {
       // A group prunes blocks by their age alone, and dates only once the other groups have settled
       // them.
-      oracle.raiseRetainedDate(
-          cluster.getTrueTimeMillis() / 1000
-              - cluster.getConfig().getSetting(Setting.RETENTION_SECONDS));
+      oracle.raiseRetainedDate(getRetentionStart());
     }
+  }
+
+  /** Returns the Unix time in seconds before which a date may be pruned. */
+  private long getRetentionStart() {
+    return cluster.getTrueTimeMillis() / 1000
+        - cluster.getConfig().getSetting(Setting.RETENTION_SECONDS);
   }
 
   private boolean isLossExpected(String waiverId) {
@@ -241,9 +245,12 @@ final class RecoveryOperator {
               for (Certificate certificate : savedFiles.certificates) {
                 Verdict verdict =
                     VoteCertificates.parseAnyFormat(certificate).result().getVerdict();
-                if (late.listRefusals().stream()
-                    .noneMatch(
-                        refusal -> refusal.dropped().getDecision().equals(verdict.getDecision()))) {
+                // The command skips a decision that its home has pruned.
+                if (verdict.getDecision().getDate() >= getRetentionStart()
+                    && late.listRefusals().stream()
+                        .noneMatch(
+                            refusal ->
+                                refusal.dropped().getDecision().equals(verdict.getDecision()))) {
                   oracle.observeLateCertificate(certificate);
                 }
               }
