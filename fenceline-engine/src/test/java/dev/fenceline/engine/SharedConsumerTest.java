@@ -410,6 +410,21 @@ final class SharedConsumerTest {
     assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_UNKNOWN);
   }
 
+  @Test
+  void keepsACommandForAFormerStandbyThatReturnsWithItsOwnFilter() {
+    addApplications(2, 3);
+    takeOver(2, createUnfiltered(2));
+    readState(3, createUnfiltered(2));
+    takeOver(2, createFiltered(2));
+    DecisionKey command = commitCommand();
+    long commandCursor = CommandCursors.createBlockEnd(getSequence());
+    advance(2, createFiltered(2), /* finishes= */ true);
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+
+    assertThat(takeOver(3, createFiltered(3)).getClaimedCursor()).isLessThan(commandCursor);
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+  }
+
   private void createCluster(ProtocolVersion version) {
     cluster = new TestCluster(Map.of(), 1, version);
     operator = new TestZoneMoves(cluster);

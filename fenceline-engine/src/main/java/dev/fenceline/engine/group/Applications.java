@@ -78,6 +78,14 @@ final class Applications {
             .build());
   }
 
+  /**
+   * Makes the other instances subscribers until their next update. Each may return with a filter of
+   * its own, and then needs the commands since its last acknowledgement.
+   */
+  void removeInstancesBesides(int consumer) {
+    instances.keySet().retainAll(List.of(consumer));
+  }
+
   /** No later first start runs a command through {@code sequence}. */
   void recordUnfilteredClaims(long sequence) {
     formerSubscriberSequence = Math.max(formerSubscriberSequence, sequence);

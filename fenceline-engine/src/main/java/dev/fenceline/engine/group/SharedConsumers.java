@@ -276,6 +276,7 @@ public final class SharedConsumers {
         // Its claims so far name no commands, so they could not exclude those of a new filter.
         applications.recordUnfilteredClaims(
             CommandCursors.getCoveredSequence(state.getClaimedCursor() - 1) + 1);
+        applications.removeInstancesBesides(sender.index());
       }
       state.setScope(update.getScope());
     }

@@ -466,7 +466,8 @@ public final class CommittedState {
     }
     if (decided != null
         && verdict.hasLastLeaseEnd()
-        && !(verdict.getLastLeaseEnd() == 0 && outcomesWithoutLeaseEnd.contains(original))
+        && !(verdict.getLastLeaseEnd() == 0
+            && (outcomesWithoutLeaseEnd.contains(original) || hasVersion3Vote(decided.outcome())))
         && verdict.getLastLeaseEnd() != RetentionPolicy.UNKNOWN_LEASE_END) {
       violations.check(
           // A home that counts the votes late retains the commit from that time on.
@@ -480,6 +481,17 @@ public final class CommittedState {
           verdict.getLastLeaseEnd(),
           decided.effects());
     }
+  }
+
+  /** A group that has reserved its part under rules version 3 may prune it by its date alone. */
+  private boolean hasVersion3Vote(DecisionOutcome outcome) {
+    return outcome.getBranch().getPartsList().stream()
+        .map(part -> votes.get(new VoteKey(outcome.getAttemptId(), part.getGroup())))
+        .filter(Objects::nonNull)
+        .flatMap(vote -> vote.getCandidatesList().stream())
+        .anyMatch(
+            candidate ->
+                candidate.getStatus() == CandidateStatus.RESERVED && !candidate.hasLastLeaseEnd());
   }
 
   private static long findLastLeaseEnd(Decided decided) {
