@@ -29,10 +29,12 @@ import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who may run the commands of group 0, and who answers for them. Consumer 0 is its shard. */
 final class SharedConsumerTest {
@@ -423,6 +425,25 @@ final class SharedConsumerTest {
 
     assertThat(takeOver(3, createFiltered(3)).getClaimedCursor()).isLessThan(commandCursor);
     assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+  }
+
+  @Nested
+  final class RevokedFilter {
+    @BeforeEach
+    void startFirstUnfilteredInstance() {
+      addApplications(2, 3, 4);
+      takeOver(2, createFiltered(2));
+      revokeConsumer(2);
+      readState(3, createUnfiltered(3));
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "The scope stays filtered until the first instance takes over",
+        withExceptions = AssertionError.class)
+    void admitsASecondUnfilteredInstanceBeforeTheTakeover() {
+      assertThat(submitUpdate(4, createUnfiltered(3)).hasFailover()).isTrue();
+    }
   }
 
   private void createCluster(ProtocolVersion version) {

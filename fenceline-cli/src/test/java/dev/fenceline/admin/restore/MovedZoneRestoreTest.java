@@ -298,6 +298,26 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
         .contains("any effects in T01/z0, so never commit those again");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A seal that a later restore has lost counts as preceding the outcome's loss",
+      withExceptions = AssertionError.class)
+  void callsNoPartMovedThatWasLostBeforeTheMove() throws IOException {
+    Planner.Run run = commitInOtherZone(createLine(0));
+    restoreGroup(0, 1);
+    acceptOrThrow(Set.of("0:move-2"));
+    int keptSequence = getSequence(0);
+    new RestoreAcceptance(cluster, directory, EngineCluster.parseFiles(saveCertificates(run)))
+        .importLateCertificates();
+    moveZone(0, 1);
+    restoreGroup(0, keptSequence);
+
+    cluster.acceptsLosses = true;
+    String summary = cluster.acceptRestores(directory, saveCertificates(run)).summary();
+
+    assertThat(summary).doesNotContain("never commit those again");
+  }
+
   /** Restores the source of a move that has copied a commit, but is not sealed. */
   private Planner.Run loseCopiedCommit() throws IOException {
     Planner.Run run = planner.commitEffects(0, false, createLine(0));
