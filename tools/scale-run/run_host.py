@@ -11,29 +11,13 @@ import shutil
 import signal
 import subprocess
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from sample_host import format_name, read_metrics, read_sample
+
 SAMPLE_INTERVAL_SECONDS = 10
-SAMPLED_METRICS = ("epoch", "leader", "provisional_entries", "fenced_entries")
-
-
-def read_metrics(replica: dict[str, Any]) -> dict[str, float]:
-    """Returns no metrics for a replica that does not answer."""
-    url = f"http://{replica['host']}:{replica['metrics_port']}/metrics"
-    try:
-        with urllib.request.urlopen(url, timeout=1) as response:
-            lines = response.read().decode().splitlines()
-    except OSError:
-        return {}
-    values = {line.split("{")[0].removesuffix("_total"): line.split()[-1] for line in lines if line}
-    return {name: float(values[f"fenceline_{name}"]) for name in SAMPLED_METRICS}
-
-
-def format_name(replica: dict[str, Any]) -> str:
-    return f"replica-{replica['group']}-{replica['index']}"
 
 
 class Host:
@@ -70,16 +54,7 @@ class Host:
 
     def record_samples(self, end_seconds: float) -> None:
         while self.get_run_seconds() < end_seconds:
-            ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-            memory_words = Path("/proc/meminfo").read_text().split()
-            self.write_event(
-                "sample",
-                total_ticks=sum(ticks),
-                idle_ticks=ticks[3] + ticks[4],
-                stolen_ticks=ticks[7],
-                available_mib=int(memory_words[memory_words.index("MemAvailable:") + 1]) >> 10,
-                replicas={format_name(replica): read_metrics(replica) for replica in self.replicas},
-            )
+            self.write_event("sample", **read_sample(self.replicas))
             time.sleep(SAMPLE_INTERVAL_SECONDS - self.get_run_seconds() % SAMPLE_INTERVAL_SECONDS)
 
     def inject_fault(self, fault: dict[str, Any], replica: dict[str, Any]) -> None:

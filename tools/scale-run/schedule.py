@@ -10,19 +10,26 @@ from typing import Any
 
 DESIGN_RATE_PER_GROUP = 150
 
-# The steps of the run, in seconds from its start. Each is a window of the report.
-STEPS = {
-    "steady": (220, 280),
-    "faults": (280, 520),
-    "ledger_loss": (550, 580),
-    "site_loss": (590, 630),
-    "site_return": (630, 710),
-    "no_quorum": (710, 740),
-    "quorum_return": (740, 770),
-    "burst": (770, 780),
-    "after_burst": (780, 810),
-    "ramp": (810, 910),
+# The steps that follow the warm-up, and their seconds. Each is a window of the report.
+STEP_SECONDS = {
+    "steady": 60,
+    "faults": 240,
+    "hot_leader_kill": 30,
+    "ledger_loss": 40,
+    "site_loss": 40,
+    "site_return": 80,
+    "no_quorum": 30,
+    "quorum_return": 30,
+    "burst": 10,
+    "after_burst": 30,
+    "double_ramp": 90,
+    "double_load": 20,
+    "quadruple_ramp": 80,
+    "quadruple_load": 20,
+    "hot_account": 60,
 }
+
+Steps = dict[str, tuple[int, int]]
 
 LIAR_BEHAVIORS = [
     "EQUIVOCATE,CLAIM_EFFECTS,FALSE_HINTS,FALSE_REPLIES",
@@ -44,12 +51,15 @@ class Fault:
     hosts: list[str] = field(default_factory=list)
 
 
-def list_faults(cluster: dict[str, Any], group_count: int, rng: random.Random) -> list[Fault]:
-    """Only the step `no_quorum` gives a group more than 2 faulty members."""
+def list_random_faults(
+    cluster: dict[str, Any], groups: list[int], window: tuple[int, int], rng: random.Random
+) -> list[Fault]:
+    """Lists the faults of the step `faults`. `groups` is in random order."""
     replicas = cluster["replicas"]
-    groups = rng.sample(range(group_count), group_count)
+    group_count = len(groups)
+    groups = groups.copy()
     liar_groups = [groups.pop() for _ in range(max(1, group_count // 20))]
-    start, end = STEPS["faults"]
+    start, end = window
     faults = []
     for number, group in enumerate(liar_groups):
         for order, index in enumerate((0, 1) if number % 2 == 0 else (2, 5)):
@@ -77,42 +87,86 @@ def list_faults(cluster: dict[str, Any], group_count: int, rng: random.Random) -
         kind = "pause" if number % 2 else "kill"
         faults.append(Fault(kind, at, at + 10, groups[number % len(groups)]))
 
-    faults.append(
-        Fault("power_loss", *STEPS["ledger_loss"], hosts=[cluster["consumers"][0]["host"]])
-    )
-    members = replicas + cluster["consumers"]
-    site_hosts = sorted({member["host"] for member in members if member["site"] == sites[-1]})
-    faults.append(Fault("power_loss", *STEPS["site_loss"], hosts=site_hosts))
-    faults += [Fault("pause", *STEPS["no_quorum"], groups[-1], index) for index in range(3)]
+    return faults
+
+
+def list_faults(
+    cluster: dict[str, Any], steps: Steps, hot_group: int, rng: random.Random
+) -> list[Fault]:
+    """Only the step `no_quorum` gives a group more than 2 faulty members."""
+    group_count = len(cluster["replicas"]) // 7
+    groups = rng.sample(range(group_count), group_count)
+    faults = []
+    for step, (start, end) in steps.items():
+        if step == "faults":
+            faults += list_random_faults(cluster, groups, (start, end), rng)
+        elif step == "hot_leader_kill":
+            faults.append(Fault("kill", start + 6, start + 16, hot_group))
+        elif step == "ledger_loss":
+            hosts = [cluster["consumers"][0]["host"]]
+            faults.append(Fault("power_loss", start, end - 10, hosts=hosts))
+        elif step == "site_loss":
+            members = cluster["replicas"] + cluster["consumers"]
+            site = max(replica["site"] for replica in cluster["replicas"])
+            hosts = sorted({member["host"] for member in members if member["site"] == site})
+            faults.append(Fault("power_loss", start, end, hosts=hosts))
+        elif step == "no_quorum":
+            group = next(group for group in groups if group != hot_group)
+            faults += [Fault("pause", start, end, group, index) for index in range(3)]
     return sorted(faults, key=lambda fault: fault.start)
 
 
-def list_bench_options(design_rate: int) -> list[str]:
+def list_bench_options(design_rate: int, steps: Steps, warmup_seconds: int) -> list[str]:
     """The load starts at a sixth of `design_rate`, so a factor of 12 doubles it."""
-    burst_start, burst_end = STEPS["burst"]
-    ramp_start, ramp_end = STEPS["ramp"]
-    return (
-        f"--profile hot-berth --extra-start 30 --rate {design_rate / 6} --ramp 20:90:6"
-        f" --burst {burst_start}:{burst_end - burst_start}:7 --burst-share 0.5"
-        f" --ramp {ramp_start}:{ramp_end - ramp_start - 10}:12"
-        f" --warmup-seconds {STEPS['steady'][0]} --seconds {ramp_end}"
-    ).split()
+    options = f"--rate {design_rate / 6} --ramp 20:{min(90, warmup_seconds // 2)}:6"
+    if "hot_account" in steps:
+        options += f" --profile hot-account --extra-start {steps['hot_account'][0]}"
+    else:
+        options += " --profile hot-berth --extra-start 30"
+    for step, template in (
+        ("burst", " --burst {}:{}:7 --burst-share 0.5"),
+        ("double_ramp", " --ramp {}:{}:12"),
+        ("quadruple_ramp", " --ramp {}:{}:24"),
+    ):
+        if step in steps:
+            options += template.format(steps[step][0], STEP_SECONDS[step])
+    end_seconds = max(end for _, end in steps.values())
+    return f"{options} --warmup-seconds {warmup_seconds} --seconds {end_seconds}".split()
+
+
+def place_steps(names: list[str], start_seconds: int) -> Steps:
+    steps = {}
+    for name in (name for name in STEP_SECONDS if name in names):
+        steps[name] = (start_seconds, start_seconds + STEP_SECONDS[name])
+        start_seconds += STEP_SECONDS[name]
+    return steps
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="the cluster directory")
     parser.add_argument("--rate-per-group", type=int, default=DESIGN_RATE_PER_GROUP)
+    parser.add_argument("--hot-group", type=int, required=True, help="the first zone's group")
+    parser.add_argument("--warmup-seconds", type=int, default=220)
+    parser.add_argument(
+        "--steps",
+        nargs="+",
+        choices=STEP_SECONDS,
+        default=[step for step in STEP_SECONDS if step != "hot_account"],
+        help="default: all but hot_account, which replaces the hot berth in the whole run",
+    )
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     cluster = json.loads((arguments.directory / "cluster.json").read_text())
     group_count = len(cluster["replicas"]) // 7
     if group_count < 2 or len({replica.get("site") for replica in cluster["replicas"]}) < 4:
         parser.error("the cluster needs at least 2 groups and 4 sites")
-    faults = list_faults(cluster, group_count, random.Random(arguments.seed))
+    steps = place_steps(arguments.steps, arguments.warmup_seconds)
+    faults = list_faults(cluster, steps, arguments.hot_group, random.Random(arguments.seed))
+    design_rate = arguments.rate_per_group * group_count
     schedule = {
-        "bench_options": list_bench_options(arguments.rate_per_group * group_count),
-        "steps": STEPS,
+        "bench_options": list_bench_options(design_rate, steps, arguments.warmup_seconds),
+        "steps": steps,
         "faults": [asdict(fault) for fault in faults],
     }
     print(json.dumps(schedule, indent=1))
