@@ -22,6 +22,7 @@ import dev.fenceline.testkit.simulation.invariant.MonitoredStateStore;
 import dev.fenceline.testkit.simulation.world.SimulatedLog;
 import dev.fenceline.testkit.simulation.world.SimulatedThread;
 import dev.fenceline.testkit.simulation.world.Trace;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -37,6 +38,7 @@ public final class ReplicaNode extends Node {
 
   private final SplittableRandom random;
   private SimulatedLog log;
+  private final List<String> epochCauses = new ArrayList<>();
   private @Nullable MemoryStateStore store;
   private @Nullable Replica replica;
   private @Nullable FaultyBehavior behavior;
@@ -157,6 +159,11 @@ public final class ReplicaNode extends Node {
     return Objects.requireNonNull(store);
   }
 
+  /** Lists each epoch that this replica has entered, with its cause. */
+  List<String> listEpochCauses() {
+    return List.copyOf(epochCauses);
+  }
+
   public void addSyncDelay(long nanos) {
     extraSyncNanos += nanos;
   }
@@ -234,6 +241,7 @@ public final class ReplicaNode extends Node {
     @Override
     public void onEnteringEpoch(long epoch, String cause) {
       highestEpoch = Math.max(highestEpoch, epoch);
+      epochCauses.add("epoch=" + epoch + ": " + cause);
       cluster
           .getTrace()
           .recordEvent(() -> getPrincipal() + " enters epoch=" + epoch + ": " + cause);
