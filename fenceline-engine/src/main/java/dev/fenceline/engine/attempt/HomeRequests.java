@@ -104,6 +104,9 @@ public final class HomeRequests {
                 ? EncodedVerdict.fromRelease(redirection)
                 : new AttemptEvaluation(state, writer, request, decisionId).judgeAttempt(parts);
       } catch (RefusalException exception) {
+        if (exception.getCode() == ErrorCode.EFFECTS_LOST) {
+          throw exception;
+        }
         verdict = EncodedVerdict.fromRelease(Releases.createInvalidRelease(state, exception));
       }
     }
@@ -193,12 +196,16 @@ public final class HomeRequests {
    * stale.
    */
   private @Nullable Release findImplicitDateRelease(
-      DecisionKey decision, RowKey decisionId, boolean isClockChecked) {
+      DecisionKey decision, RowKey decisionId, boolean isClockChecked) throws RefusalException {
     if (!state.rules.redirectsImplicitDates()) {
       return null;
     }
     long date = state.decisions.resolveImplicitDate(decision, decisionId, state.rules);
     if (date != decision.getDate()) {
+      // The client would wait for the outcome of that date.
+      DecisionIndex.checkOutcomeKnown(
+          state.decisions.getRow(
+              DecisionIds.createDecisionId(decision.toBuilder().setDate(date).build())));
       return Release.newBuilder()
           .setReason(ReleaseReason.DECIDED_ON_OTHER_DATE)
           .setDecidedDate(date)

@@ -32,7 +32,9 @@ final class CommitCall extends PendingCall<Outcome>
   /** A retry could not read the outcome either, so {@code Unknown} would never be resolved. */
   private static final Set<FencelineException.Code> FINAL_READ_REFUSALS =
       Set.of(
-          FencelineException.Code.DATE_OUT_OF_RETENTION, FencelineException.Code.PERMISSION_DENIED);
+          FencelineException.Code.DATE_OUT_OF_RETENTION,
+          FencelineException.Code.PERMISSION_DENIED,
+          FencelineException.Code.EFFECTS_LOST);
 
   private final Attempts attempts;
   private final Verdicts verdicts;
