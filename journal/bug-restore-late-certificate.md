@@ -8,4 +8,4 @@
   Then `RandomRestoreTest` failed in 2 of 240 runs: a later backup still had a reservation of the late winner, and the plan committed it. Such a reservation no longer counts as the part, and marks now precede settlements.
 - **A bug of this fix,** which another model-run tester found: the marks ignored zone moves, so a compensation said `NOTHING_TO_REVERSE` while the target served the lease. They now name each zone whose seal the restore has lost.
 - **Cost:** a retry of such a decision gets the first outcome without its effects. Before, it committed them anew.
-- **Test:** `LateCertificateTest`, `MovedZoneRestoreTest.marksTheMovedPartOfALateOutcome`.
+- **Test:** `LateCertificateTest`, `Version4MoveRestoreTest.marksTheMovedPartOfALateOutcome`.

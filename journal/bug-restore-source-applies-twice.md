@@ -13,5 +13,5 @@
 - **Fix:** `MovedCommitCopy`. The scan takes the names as applied parts, and the pages' outcomes as recorded ones. It refuses the backup only if no complete run of names survives.
   A part with effects on both sides now gets a repair of those outside the zone, which it lacked before.
 - **Cost:** the move stays open while the command reads the source's retained blocks. So it does that only for a source without a shard, whose record has the same commits.
-- **Limit:** the names are absent after a move under version 4, if the source fails before they are copied, or if it had a shard whose record is lost.
+- **Limit:** the names are absent after a move under version 4, if the source fails before they are copied, or if it had a shard whose record is lost. [A later fix](bug-restore-names-after-the-seal.md) ends the last two.
 - **Test:** `MovedZoneRestoreTest.keepsTheWinnersWhoseEffectsOnlyTheTargetHas`, `repairsOnlyTheEffectsOutsideTheZone`, and `ZoneRestoreScenarioTest` with a retry.

@@ -232,6 +232,9 @@ final class BlockExecutor {
     if (state.rules.declaresRestoredReservations()) {
       state.restores.onCommitsApplied(state.commitOrder.getVisibleCommits());
     }
+    if (state.export != null && state.rules.namesCommitsInZonePages()) {
+      state.export.onCommitsApplied(state.commitOrder.getVisibleCommits(), state.decisions);
+    }
     state.commitOrder.appendApplied(state.sequence, state.retention.getPrunedSequence(), results);
   }
 

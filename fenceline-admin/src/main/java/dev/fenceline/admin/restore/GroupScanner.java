@@ -27,10 +27,12 @@ public final class GroupScanner {
     scanResults(reader, head.getGroup(), afterSequence, head.getSequence(), visitor);
   }
 
-  public static void scanResults(
+  /** Returns the last visited sequence, which can exceed {@code lastSequence}. */
+  public static long scanResults(
       PageReader reader, int group, long afterSequence, long lastSequence, ResultVisitor visitor)
       throws IOException {
-    for (long sequence = afterSequence; sequence < lastSequence; ) {
+    long sequence = afterSequence;
+    while (sequence < lastSequence) {
       RecoveryAccess.Page page = reader.readPage(group, sequence);
       sequence = page.lastSequence();
       for (StreamBlock block : page.blocks()) {
@@ -39,5 +41,6 @@ public final class GroupScanner {
         }
       }
     }
+    return sequence;
   }
 }

@@ -197,7 +197,10 @@ public final class LateOutcomes {
                 .setOutcome(outcome)
                 .addAllMovedSelectors(
                     MovedZones.listLateSelectors(
-                        session.getLog(), part.getGroup(), outcome.getCommitTimestamp()))
+                        session.getLog(),
+                        session.getLog().listRecoveries(),
+                        part.getGroup(),
+                        outcome.getCommitTimestamp()))
                 .build());
       }
     } else if (verdict.hasOutcome()

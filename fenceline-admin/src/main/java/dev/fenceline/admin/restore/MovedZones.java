@@ -5,7 +5,8 @@ import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
-import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.AcceptedRestore;
+import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.List;
 import java.util.Set;
@@ -35,17 +36,24 @@ final class MovedZones {
 
   /**
    * No group has applied a late outcome since its loss, so only a lost seal can have copied its
-   * effects.
+   * effects. If the recovery from that loss had named the move's commits, it would not be late.
    */
-  static List<String> listLateSelectors(MembershipLog log, int group, long commitTimestamp) {
+  static List<String> listLateSelectors(
+      MembershipLog log, List<RecoveryRecord> recoveries, int group, long commitTimestamp) {
     return listSelectors(
         log,
         group,
         commitTimestamp,
-        (_, seal) ->
-            log.listRestores(group).stream()
-                .anyMatch(
-                    restore -> Restores.isLost(restore, seal.getEpoch(), seal.getSequence())));
+        (move, seal) ->
+            recoveries.stream()
+                .filter(recovery -> !recovery.getNamedMoveIdsList().contains(move.id()))
+                .flatMap(recovery -> recovery.getRestoresList().stream())
+                .anyMatch(restore -> restore.getGroup() == group && isSealLost(restore, seal)));
+  }
+
+  private static boolean isSealLost(AcceptedRestore restore, ZoneSeal seal) {
+    return seal.getEpoch() < restore.getRestartEpoch()
+        && seal.getSequence() > restore.getKeptSequence();
   }
 
   private static List<String> listSelectors(

@@ -183,7 +183,11 @@ final class RecoveryPlanner {
       }
     } else if (decision.isLate) {
       missing.addAllMovedSelectors(
-          MovedZones.listLateSelectors(log, group, outcome.getCommitTimestamp()));
+          MovedZones.listLateSelectors(
+              log,
+              Stream.concat(log.listRecoveries().stream(), Stream.of(scan.recovery())).toList(),
+              group,
+              outcome.getCommitTimestamp()));
     } else if (!state.getIsPartMissing()) {
       missing.addAllMovedSelectors(
           MovedZones.listSelectors(log, group, outcome.getCommitTimestamp(), part));

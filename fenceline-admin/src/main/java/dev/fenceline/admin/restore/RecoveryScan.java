@@ -7,6 +7,7 @@ import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.GroupFence;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.ResultOrigin;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +18,13 @@ import java.util.SortedMap;
  *
  * @param suspendedGroups by group
  * @param decisions those that a restore may affect, in the order in which they were found
+ * @param recovery the restores and the named moves, for the membership log
  */
 record RecoveryScan(
     ClusterConfig config,
     SortedMap<Integer, SuspendedGroup> suspendedGroups,
-    Map<DecisionKey, ScannedDecision> decisions) {
+    Map<DecisionKey, ScannedDecision> decisions,
+    RecoveryRecord recovery) {
   /**
    * A suspended group after it has reinstated its chain.
    *

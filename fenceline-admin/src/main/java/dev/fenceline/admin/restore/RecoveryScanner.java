@@ -20,6 +20,7 @@ import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RecoveryPlan;
+import dev.fenceline.protocol.wire.RecoveryRecord;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
@@ -97,9 +98,9 @@ final class RecoveryScanner {
       sources.visitResults(group, (source, result) -> addResult(source, group, result));
     }
     sources.checkGroups();
-    sources.checkMovedCommits(movedCommitRuns);
+    RecoveryRecord recovery = sources.describeRecovery(sources.checkMovedCommits(movedCommitRuns));
     sources.files.visitBranches(this::addBranch);
-    RecoveryScan scan = new RecoveryScan(config, describeSuspendedGroups(), decisions);
+    RecoveryScan scan = new RecoveryScan(config, describeSuspendedGroups(), decisions, recovery);
     readHomeStates();
     readPartStates(scan);
     undeclaredAttempts.reportUnknownOutcomes(scan, sources.report);
@@ -205,9 +206,14 @@ final class RecoveryScanner {
     } else if (result.getRestore().hasRecordedMissingPart()) {
       addMissingPart(group, result.getRestore().getRecordedMissingPart());
     } else if (result.getZoneMove().hasRecordedCommits()) {
-      addMovedCommits(source, result.getZoneMove());
+      ZoneMoveStatus status = result.getZoneMove();
+      movedCommitRuns.addPage(status.getMoveId(), status.getRecordedCommits());
+      addMovedCommits(source, status, status.getRecordedCommits().getCommitsList());
     } else if (result.getZoneMove().hasImportedPage()) {
-      addMovedOutcomes(result.getZoneMove());
+      ZoneMoveStatus status = result.getZoneMove();
+      ZoneRecords records = ZoneRecords.parseFrom(status.getImportedPage().getRecords());
+      addMovedCommits(source, status, records.getCommitsList());
+      addMovedOutcomes(status, records);
     }
   }
 
@@ -227,10 +233,10 @@ final class RecoveryScanner {
         .anyMatch(restore -> restore.getGroup() == group);
   }
 
-  private void addMovedCommits(RecoverySource source, ZoneMoveStatus status) {
-    movedCommitRuns.addPage(status.getMoveId(), status.getRecordedCommits());
+  private void addMovedCommits(
+      RecoverySource source, ZoneMoveStatus status, List<WinnerPart> commits) {
     CertifiedChain chain = sources.chains.get(status.getSource());
-    for (WinnerPart commit : status.getRecordedCommits().getCommitsList()) {
+    for (WinnerPart commit : commits) {
       long timestamp = commit.getCommitTimestamp();
       if (chain != null
           && sources.mayBeLost(status.getSource(), timestamp)
@@ -242,14 +248,13 @@ final class RecoveryScanner {
   }
 
   /** The pages have the outcomes of the zone's own decisions, also if the move is cancelled. */
-  private void addMovedOutcomes(ZoneMoveStatus status) throws IOException {
+  private void addMovedOutcomes(ZoneMoveStatus status, ZoneRecords records) {
     // An acceptance of release 0.3.0 has dropped the outcomes in the pages of a cancelled move.
     if (session.getLog().findZoneSeal(status.getMoveId()) == null
         && hasResumedSince(status.getSource(), status.getMoveId())) {
       return;
     }
-    for (ZoneDecision record :
-        ZoneRecords.parseFrom(status.getImportedPage().getRecords()).getDecisionsList()) {
+    for (ZoneDecision record : records.getDecisionsList()) {
       if (record.hasOriginal()) {
         addRecordedOutcome(
             record.getDecision(), record.getOriginal().getOutcome(), /* isInHome= */ false);

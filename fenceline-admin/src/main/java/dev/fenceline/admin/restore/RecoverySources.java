@@ -202,15 +202,20 @@ final class RecoverySources {
   }
 
   /**
-   * Reports each move that has copied the effects of commits which no source names. A seal waits
-   * for every consumer, so a complete record has them all.
+   * Reports each move that has copied the effects of commits which no source names, and returns the
+   * ids of the other moves with a lost seal. A seal waits for every consumer, so a complete record
+   * has all those commits.
    */
-  void checkMovedCommits(MovedCommitRuns runs) throws IOException {
+  List<Integer> checkMovedCommits(MovedCommitRuns runs) throws IOException {
+    List<Integer> namedMoveIds = new ArrayList<>();
     for (Map.Entry<ZoneMove, ZoneSeal> sealed : listSealedMoves().entrySet()) {
       ZoneMove move = sealed.getKey();
+      ZoneSeal seal = sealed.getValue();
       CertifiedChain chain = chains.get(move.source());
-      if (chain != null
-          && chain.head.answer().getProgress().getKeptTimestamp() < sealed.getValue().getTimestamp()
+      if (chain == null) {
+        continue;
+      }
+      if (chain.head.answer().getProgress().getKeptTimestamp() < seal.getTimestamp()
           && !chain.isRecordComplete
           && mayBeLost(move.source(), runs.getPrunedTimestamp(move.id()))) {
         report.addIncomplete(
@@ -218,8 +223,19 @@ final class RecoverySources {
             "the backup of group=%d precedes it, and neither group=%d nor a complete record names the commits between them. Restore a backup from after the move"
                 .formatted(move.source(), move.target()),
             Waiver.ofMovedCommits(move));
+      } else if (Restores.isLost(chain.head.getRestore(), seal.getEpoch(), seal.getSequence())) {
+        namedMoveIds.add(move.id());
       }
     }
+    return namedMoveIds;
+  }
+
+  RecoveryRecord describeRecovery(List<Integer> namedMoveIds) {
+    RecoveryRecord.Builder recovery = RecoveryRecord.newBuilder().addAllNamedMoveIds(namedMoveIds);
+    chains
+        .values()
+        .forEach(chain -> recovery.addRestores(RestoreAcceptance.describeRestore(chain.head)));
+    return recovery.build();
   }
 
   /** Returns the seal of each completed move, and of an open one that the recovery completes. */

@@ -240,13 +240,14 @@ public final class RestoreAcceptance {
       chain.reinstateBlocks(zones);
     }
     zones.activateTargets();
-    RecoveryPlan plan = RecoveryPlanner.derivePlan(new RecoveryScanner(sources).scanSources());
+    zones.copyLostCommitNames();
+    RecoveryScan scan = new RecoveryScanner(sources).scanSources();
+    RecoveryPlan plan = RecoveryPlanner.derivePlan(scan);
     if (report.isRefused()) {
       return null;
     }
     RecoveryRecord.Builder recovery =
-        RecoveryRecord.newBuilder().addAllExcludedGroups(new TreeSet<>(excludedGroups));
-    suspended.forEach(head -> recovery.addRestores(describeRestore(head)));
+        scan.recovery().toBuilder().addAllExcludedGroups(new TreeSet<>(excludedGroups));
     publishPlan(plan, recovery, heads.values());
     return plan;
   }
@@ -377,7 +378,7 @@ public final class RestoreAcceptance {
                     "groups=%s lack the plan in %s".formatted(groups, store.getFile(recovery))));
   }
 
-  private static AcceptedRestore describeRestore(Inspection head) {
+  static AcceptedRestore describeRestore(Inspection head) {
     return AcceptedRestore.newBuilder()
         .setGroup(head.getGroup())
         .setRestartEpoch(head.getRestore().getRestartEpoch())

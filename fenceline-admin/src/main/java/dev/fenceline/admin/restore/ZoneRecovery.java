@@ -1,7 +1,9 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.admin.zone.MovedCommitCopy;
 import dev.fenceline.admin.zone.ZoneTransfer;
 import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import dev.fenceline.protocol.wire.ZoneSeal;
@@ -104,6 +106,27 @@ final class ZoneRecovery {
           && sources.heads.containsKey(move.target())
           && !activeMoveIds.contains(move.id())) {
         completeTarget(move, Objects.requireNonNull(session.getLog().findZoneSeal(move.id())));
+      }
+    }
+  }
+
+  /** Gives each suspended target the names that a later restore of a move's source needs. */
+  void copyLostCommitNames() throws IOException {
+    for (ZoneMove move : listCompletedMoves()) {
+      ZoneSeal seal = Objects.requireNonNull(session.getLog().findZoneSeal(move.id()));
+      ZoneTransfer transfer = createTransfer(move);
+      // A source that has lost the seal has other blocks at those sequences.
+      if (chains.containsKey(move.target())
+          && sources.heads.containsKey(move.source())
+          && session.getLog().listRestores(move.source()).stream()
+              .noneMatch(restore -> Restores.isLost(restore, seal.getEpoch(), seal.getSequence()))
+          && MovedCommitCopy.isNeeded(session.getConfig(), transfer.inspectTarget())) {
+        new MovedCommitCopy(
+                session.access,
+                () -> session.inspectGroup(move.source()).answer().getPrunedTimestamp(),
+                transfer,
+                move)
+            .finishCopy(seal.getSequence());
       }
     }
   }

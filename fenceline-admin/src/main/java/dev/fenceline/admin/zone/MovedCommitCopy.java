@@ -2,7 +2,6 @@ package dev.fenceline.admin.zone;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.restore.GroupScanner;
-import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ZoneMove;
@@ -16,7 +15,7 @@ import dev.fenceline.protocol.wire.MovedCommits;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
-import dev.fenceline.protocol.wire.ZoneSeal;
+import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,10 +23,18 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Names, in the target's blocks, the source's commits with a home or an effect in a moved zone. The
- * pages have only their effects, so a restore of the source would leave those decisions undecided.
+ * Names, in the target's blocks, the source's commits with a home or an effect in a moving zone.
+ * The pages name only those that follow the start of the export, so a restore of the source would
+ * leave the earlier decisions undecided. An instance sends one run of pages.
  */
 public final class MovedCommitCopy {
+  /** Inspects the source. */
+  public interface PrunedTimestampReader {
+    long readPrunedTimestamp() throws IOException;
+  }
+
+  private final GroupScanner.PageReader reader;
+  private final PrunedTimestampReader prunedTimestampReader;
   private final ZoneTransfer transfer;
   private final ZoneMove move;
   private final MovedCommits.Builder page = MovedCommits.newBuilder();
@@ -40,33 +47,46 @@ public final class MovedCommitCopy {
   /** By repair. Only its attempt id tells it from a planner's commit under the same name. */
   private final Map<DecisionKey, ByteString> attemptIds = new HashMap<>();
 
-  public MovedCommitCopy(ZoneTransfer transfer, ZoneMove move) {
+  private long copiedSequence;
+
+  public MovedCommitCopy(
+      GroupScanner.PageReader reader,
+      PrunedTimestampReader prunedTimestampReader,
+      ZoneTransfer transfer,
+      ZoneMove move) {
+    this.reader = reader;
+    this.prunedTimestampReader = prunedTimestampReader;
     this.transfer = transfer;
     this.move = move;
   }
 
-  /** The record of a source's shard has the same commits, since the seal waits for it. */
-  static boolean isNeeded(ClusterConfig config, ZoneMove move) {
-    return config.getProtocolVersion().usesEveryRestoreSource()
-        && GroupAssignments.listShards(config, move.source()).isEmpty();
+  /** Returns whether the protocol version of {@code config} has names that {@code target} lacks. */
+  public static boolean isNeeded(ClusterConfig config, ZoneMoveStatus target) {
+    return config.getProtocolVersion().usesEveryRestoreSource() && !target.getHasCommitNames();
   }
 
-  /** Reads the source's retained blocks up to the seal, and sends every full page. */
-  public void copyCommits(GroupScanner.PageReader reader, ZoneSeal seal) throws IOException {
-    GroupScanner.scanResults(reader, move.source(), 0, seal.getSequence(), this::addResult);
+  /** Reads the source's retained blocks through {@code lastSequence}, and sends every full page. */
+  void copyCommits(long lastSequence) throws IOException {
+    copiedSequence =
+        GroupScanner.scanResults(
+            reader, move.source(), copiedSequence, lastSequence, this::addResult);
+  }
+
+  /**
+   * Copies the remaining names, and marks the run as complete.
+   *
+   * @param lastSequence the seal's block, or one after which the pages name every commit
+   */
+  public void finishCopy(long lastSequence) throws IOException {
+    copyCommits(lastSequence);
     for (WinnerPart repair : repairs) {
       addCommit(
           repair.toBuilder()
               .setAttemptId(attemptIds.getOrDefault(repair.getDecision(), ByteString.EMPTY))
               .build());
     }
-  }
-
-  /**
-   * Sends the last page. {@code prunedTimestamp} is the source's, from after {@link #copyCommits}.
-   */
-  public void finishCopy(long prunedTimestamp) throws IOException {
-    transfer.recordCommits(page.setPrunedTimestamp(prunedTimestamp).build());
+    transfer.recordCommits(
+        page.setPrunedTimestamp(prunedTimestampReader.readPrunedTimestamp()).build());
   }
 
   private void addResult(Result result) throws IOException {

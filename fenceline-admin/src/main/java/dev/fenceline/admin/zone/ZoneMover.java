@@ -3,6 +3,7 @@ package dev.fenceline.admin.zone;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.Certificate;
@@ -107,12 +108,39 @@ public final class ZoneMover {
    * Runs the open {@code move} to its end, which is a cancellation if the source has ordered one.
    */
   public Report finishMove(ZoneMove move) throws IOException {
+    // The source must have applied this version before its pages can be relied on to name commits.
+    ClusterConfig appliedConfig = access.getConfig();
     // Each group must accept the target's verdicts before the target gives one.
     awaitAllGroups();
     ZoneTransfer transfer = new ZoneTransfer(this::runSteps, move);
+    if (MovedCommitCopy.isNeeded(appliedConfig, transfer.inspectTarget())) {
+      copyCommitNames(move, transfer);
+    }
     ZoneCopy copy = new ZoneCopy(access, transfer, move, options, listener);
     ZoneMoveStatus source = copy.copyAndSeal();
     return endMove(move, transfer, source, copy.getPause());
+  }
+
+  /** It precedes the seal, so that a source which fails after the seal takes no name along. */
+  private void copyCommitNames(ZoneMove move, ZoneTransfer transfer) throws IOException {
+    ZoneMoveStatus source = transfer.inspectSource();
+    listener.onProgress(source, "copying the names of the zone's commits");
+    MovedCommitCopy commits = createCommitCopy(move, transfer);
+    // The source stores each change from the start of the export, so the long read comes first.
+    commits.copyCommits(source.getSequence());
+    commits.finishCopy(transfer.startExport().getSequence());
+  }
+
+  private MovedCommitCopy createCommitCopy(ZoneMove move, ZoneTransfer transfer) {
+    return new MovedCommitCopy(
+        access,
+        () ->
+            VoteCertificates.parseAnyFormat(inspectGroup(move.source()))
+                .result()
+                .getRestore()
+                .getPrunedTimestamp(),
+        transfer,
+        move);
   }
 
   /** Cancels the open {@code move}, or completes it if its zone is already sealed. */
@@ -166,16 +194,10 @@ public final class ZoneMover {
       ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source, Duration pause)
       throws IOException {
     if (source.hasSeal()) {
-      awaitTargetConsumers(move, transfer, source);
-      if (MovedCommitCopy.isNeeded(access.getConfig(), move)) {
-        listener.onProgress(source, "copying the names of the zone's commits");
-        var commits = new MovedCommitCopy(transfer, move);
-        commits.copyCommits(access, source.getSeal());
-        commits.finishCopy(
-            VoteCertificates.parseAnyFormat(inspectGroup(move.source()))
-                .result()
-                .getRestore()
-                .getPrunedTimestamp());
+      // Only a move that began under protocol version 4 can be sealed without the names.
+      if (MovedCommitCopy.isNeeded(
+          access.getConfig(), awaitTargetConsumers(move, transfer, source))) {
+        createCommitCopy(move, transfer).finishCopy(source.getSeal().getSequence());
       }
     }
     access.publishChange(
@@ -198,9 +220,10 @@ public final class ZoneMover {
 
   /**
    * From the end on, a restore of both groups needs the pages in the record of the target's shard.
+   * Returns the target's status.
    */
-  private void awaitTargetConsumers(ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source)
-      throws IOException {
+  private ZoneMoveStatus awaitTargetConsumers(
+      ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source) throws IOException {
     ZoneMoveStatus target = transfer.activateTarget(source.getSeal(), /* isSealInLog= */ false);
     long startNanos = access.getNanos();
     while (!ZoneCopy.isAcknowledged(target, target.getActivationSequence())) {
@@ -215,6 +238,7 @@ public final class ZoneMover {
       access.sleep(RETRY_DELAY);
       target = transfer.inspectTarget();
     }
+    return target;
   }
 
   private void awaitAllGroups() throws IOException {

@@ -3,60 +3,40 @@ package dev.fenceline.admin.restore;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.catchIOException;
 
-import com.google.protobuf.ByteString;
-import dev.fenceline.admin.zone.ZoneMover;
-import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.protocol.config.MembershipChanges;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
-import dev.fenceline.protocol.wire.DecisionKey;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
-import dev.fenceline.protocol.wire.ZoneMoveStart;
-import dev.fenceline.server.storage.backup.BackupManifest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** Restores around a move of {@code T01/z0} from group 0 to group 1, without a ledger shard. */
-class MovedZoneRestoreTest extends RecoveryTestBase {
-  private static final String ZONE = "T01/z0";
-
-  private final EngineZoneMoveAccess access = new EngineZoneMoveAccess(cluster);
-  private final ZoneMover mover = access.createMover();
-
-  /** Another zone of group 0. */
-  private final String otherZone =
-      IntStream.range(0, 100)
-          .mapToObj(index -> "T01/office-" + index)
-          .filter(zone -> cluster.config.getGroup(zone) == 0)
-          .findFirst()
-          .orElseThrow();
+class MovedZoneRestoreTest extends MovedZoneTestBase {
+  MovedZoneRestoreTest() {
+    super(ProtocolVersion.LATEST);
+  }
 
   @BeforeEach
-  void replaceShardWithApplication() throws IOException {
-    List.of(0, 1, 2).forEach(cluster::appendBlock);
-    var application =
-        new ClusterConfig.Member(ByteString.EMPTY, "", 0, 0, Set.of(), List.of(0, 1, 2));
-    cluster.publishChange(
-        MembershipChanges.createMemberChange(cluster.config, EngineCluster.LEDGER, application), 0);
-    List.of(0, 1, 2).forEach(cluster::awaitMembership);
+  void removeShard() throws IOException {
+    replaceShardWithApplication();
   }
 
   /** With {@code losesSource}, only the source's backup from after the purge survives. */
@@ -151,32 +131,77 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
         .isEqualTo(commitCount);
   }
 
-  /** The source fails between the seal and the names, so the acceptance would complete the move. */
-  @Test
-  void signsNothingWithoutTheNamesOfTheMovedCommits() throws IOException {
-    commitInOtherZone(createLine(0));
-    access.isStepLost = ZoneMoveRequest::hasRecordCommits;
+  /** The command dies at {@code lastStep}, while a commit precedes each of its earlier steps. */
+  @ParameterizedTest
+  @EnumSource(names = {"RECORD_COMMITS", "IMPORT_PAGE", "SEAL_DIGEST"})
+  void appliesNoEffectTwiceAfterAnInterruptedMove(ZoneMoveRequest.StepCase lastStep)
+      throws IOException {
+    List<Planner.Run> runs = new ArrayList<>();
+    access.isStepLost =
+        step -> {
+          if (runs.size() < 12 && !step.hasActivate() && !step.hasSealDigest()) {
+            runs.add(commitInOtherZone(createLine(0)));
+          }
+          return step.getStepCase() == lastStep;
+        };
     assertThatIOException().isThrownBy(() -> moveZone(0, 1)).withMessage("timeout");
     restoreGroup(0, 1);
 
-    assertRefused(
-        List.of(), "--accept-loss 0:move-2 gives up that source: those decisions are undecided");
+    resumeGroups(List.of());
+    for (Planner.Run run : runs) {
+      planner.retryDecision(run, false, List.of(List.of(createLine(0))));
+      planner.deliverMessages(_ -> true);
+    }
+    repairParts(saveHistory(runs.toArray(Planner.Run[]::new)));
 
-    assertThat(cluster.getLog().listRestores(0)).isEmpty();
+    assertThat(readResource(0, ZONE + "/account").getResource().getBalance())
+        .isEqualTo(runs.size());
+  }
+
+  /** One commit precedes the export, and one follows it. */
+  @Test
+  void keepsTheWinnersOfAMoveThatIsInterruptedAfterItsActivation() throws IOException {
+    List<Planner.Run> runs = new ArrayList<>(List.of(commitInOtherZone(createLine(0))));
+    boolean[] isActivated = {false};
+    access.isStepLost =
+        step -> {
+          if (step.hasSealDigest() && runs.size() == 1) {
+            runs.add(commitInOtherZone(createLine(0)));
+          }
+          isActivated[0] |= step.hasActivate();
+          return isActivated[0] && !step.hasActivate();
+        };
+    assertThatIOException().isThrownBy(() -> moveZone(0, 1)).withMessage("timeout");
+    restoreGroup(0, 1);
+
+    resumeGroups(List.of());
+
+    runs.forEach(this::assertKeepsWinner);
+    assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isEqualTo(2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The pages do not name the commits of other homes",
-      withExceptions = AssertionError.class)
-  void keepsAWinnerWhoseNameTheMoveHasNotCopied() throws IOException {
+  void keepsTheWinnersAfterARestoreOfTheTargetAndThenOfTheSource() throws IOException {
     Planner.Run run = commitInOtherZone(createLine(0));
-    access.isStepLost = ZoneMoveRequest::hasRecordCommits;
-    var _ = catchIOException(() -> moveZone(0, 1));
+    moveZone(0, 1);
+    restoreGroup(1, 1);
+    resumeGroups(List.of());
     restoreGroup(0, 1);
-    acceptOrThrow(Set.of("0:move-2"));
+
+    resumeGroups(List.of());
 
     assertKeepsWinner(run);
+  }
+
+  @Test
+  void recordsNoNamesAfterTheEndOfAMove() throws IOException {
+    ZoneMoveRequest.Builder step = ZoneMoveRequest.newBuilder().setMoveId(moveZone(0, 1).id());
+    step.getRecordCommitsBuilder().addCommitsBuilder().setCommitTimestamp(1);
+
+    Certificate reply = access.submitSteps(1, List.of(step.build())).getFirst();
+
+    assertThat(VoteCertificates.parseAnyFormat(reply).result().getZoneMove().hasRecordedCommits())
+        .isFalse();
   }
 
   @CartesianTest
@@ -253,39 +278,6 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
         .isEqualTo(AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true).build());
   }
 
-  /** Only a move that precedes the loss has copied the effect. */
-  @CartesianTest
-  void marksTheMovedPartOfALateOutcome(
-      @Values(booleans = {false, true}) boolean precedesLoss,
-      @Values(booleans = {false, true}) boolean restoresAgain)
-      throws IOException {
-    Planner.Run run = commitInOtherZone(createLine(0));
-    if (precedesLoss) {
-      access.isStepLost = ZoneMoveRequest::hasRecordCommits;
-      assertThatIOException().isThrownBy(() -> moveZone(0, 1)).withMessage("timeout");
-    }
-    restoreGroup(0, 1);
-    acceptOrThrow(Set.of("0:move-2"));
-    if (!precedesLoss) {
-      moveZone(0, 1);
-    }
-    int keptSequence = getSequence(0);
-
-    new RestoreAcceptance(cluster, directory, EngineCluster.parseFiles(saveCertificates(run)))
-        .importLateCertificates();
-    if (restoresAgain) {
-      Planner.Run lookup = planner.abortDecision(run);
-      restoreGroup(0, keptSequence);
-      resumeGroups(saveCertificates(lookup));
-    }
-
-    // A compensation fails on a missing remainder, and omits a part that is lost entirely.
-    Answer answer =
-        cluster.groups.get(0).readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()));
-    assertThat(answer.getAppliedEffects().getIsRemainderMissing()).isEqualTo(precedesLoss);
-    assertMissing(0, run);
-  }
-
   @Test
   void advisesNoSecondCommitOfMovedEffectsAfterAnotherRestore() throws IOException {
     commitInOtherZone(createLine(0));
@@ -299,9 +291,6 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A seal that a later restore has lost counts as preceding the outcome's loss",
-      withExceptions = AssertionError.class)
   void callsNoPartMovedThatWasLostBeforeTheMove() throws IOException {
     Planner.Run run = commitInOtherZone(createLine(0));
     restoreGroup(0, 1);
@@ -337,37 +326,5 @@ class MovedZoneRestoreTest extends RecoveryTestBase {
     EngineGroup target = cluster.groups.get(1);
     restoreGroup(1, 1);
     return target;
-  }
-
-  private Planner.Run commitInOtherZone(Effect... effects) {
-    DecisionKey decision =
-        DecisionKey.newBuilder()
-            .setHome(otherZone)
-            .setDate(cluster.timeMs / 60_000 * 60)
-            .setName("fee-" + planner.runs.size())
-            .build();
-    Planner.Run run = planner.startAttempt(decision, false, List.of(List.of(effects)));
-    planner.deliverMessages(_ -> true);
-    return requireCommit(run);
-  }
-
-  private ZoneMove moveZone(int source, int target) throws IOException {
-    ZoneMoveStart start =
-        ZoneMoveStart.newBuilder().setSelector(ZONE).setSource(source).setTarget(target).build();
-    return mover.finishMove(mover.startMove(start)).move();
-  }
-
-  private void purgeCopy(ZoneMove move) throws IOException {
-    mover.purgeCopy(
-        move,
-        List.of(
-            new BackupManifest(
-                1, "", move.target(), 0, "", 0, 0, Long.MAX_VALUE, Map.of(), List.of())));
-  }
-
-  private Answer readResource(int group, String resource) {
-    Query.Builder query = Query.newBuilder();
-    query.getResourceBuilder().setResource(resource);
-    return cluster.groups.get(group).readAnswer(query);
   }
 }

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.ZoneMoveRows;
 import dev.fenceline.engine.access.ZoneOwnership;
 import dev.fenceline.engine.calendar.Calendar;
+import dev.fenceline.engine.decision.DecisionIndex;
 import dev.fenceline.engine.decision.DecisionTransfer;
+import dev.fenceline.engine.resource.Commit;
 import dev.fenceline.engine.resource.ResolvedEffect;
 import dev.fenceline.engine.resource.Resource;
 import dev.fenceline.engine.state.DecisionIds;
@@ -13,15 +15,19 @@ import dev.fenceline.engine.table.ResourceTable;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.restore.RepairIds;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.NamedDecisionRow;
 import dev.fenceline.protocol.wire.StoredWindow;
+import dev.fenceline.protocol.wire.WinnerPart;
 import dev.fenceline.protocol.wire.ZoneCursor;
 import dev.fenceline.protocol.wire.ZoneDecision;
 import dev.fenceline.protocol.wire.ZoneLease;
 import dev.fenceline.protocol.wire.ZoneMoveRow;
 import dev.fenceline.protocol.wire.ZoneRecords;
 import dev.fenceline.protocol.wire.ZoneResource;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +53,7 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
   private final Map<Resource, ZoneResource.Builder> changedResources = new LinkedHashMap<>();
 
   private final Set<DecisionKey> changedDecisions = new LinkedHashSet<>();
+  private final List<WinnerPart> appliedCommits = new ArrayList<>();
 
   public ZoneExport(
       int group,
@@ -110,15 +117,38 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
     }
   }
 
+  /** Names the commits that write the zone, since a restore of this group can lose them. */
+  public void onCommitsApplied(List<Commit> commits, DecisionIndex index) {
+    for (Commit commit : commits) {
+      if (commit.part.effects.stream()
+          .noneMatch(effect -> effect.isWrite() && ownership.isLeaving(effect.resource))) {
+        continue;
+      }
+      WinnerPart.Builder name =
+          WinnerPart.newBuilder()
+              .setDecision(commit.parseDecision())
+              .setBranchId(commit.branchId)
+              .setCommitTimestamp(commit.timestamp)
+              .setPart(Restores.describePart(group, commit.part.toByteString()));
+      // Only its attempt id tells a repair from a planner's commit under the same name.
+      if (RepairIds.isRepair(name.getDecision())) {
+        name.setAttemptId(index.getRow(commit.decisionId).getOutcome().getAttemptId());
+      }
+      appliedCommits.add(name.build());
+    }
+  }
+
   /** Adds the changes so far to the pages. It must end each block. */
   public void appendChanges(long sequence) {
-    if (changedResources.isEmpty() && changedDecisions.isEmpty()) {
+    if (changedResources.isEmpty() && changedDecisions.isEmpty() && appliedCommits.isEmpty()) {
       return;
     }
     changedResources.forEach(this::appendResource);
     changedResources.clear();
     changedDecisions.forEach(decision -> appendDecision(decision, decisions.readRow(decision)));
     changedDecisions.clear();
+    appliedCommits.forEach(commit -> appendRecords(ZoneRecords.newBuilder().addCommits(commit)));
+    appliedCommits.clear();
     moveRows.updateRow(move).setLastChangeSequence(sequence);
   }
 

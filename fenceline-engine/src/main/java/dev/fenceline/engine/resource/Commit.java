@@ -25,7 +25,7 @@ public final class Commit implements ResidentRows.Source {
   private final ByteString serializedDecision;
   public final RowKey decisionId;
   public final int coordinator;
-  final ByteString branchId;
+  public final ByteString branchId;
   public final long timestamp;
   public final ResolvedPart part;
 

@@ -357,6 +357,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
+  public boolean namesCommitsInZonePages() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean repairsMovedParts() {
     return version.isAtLeast(V5);
   }

@@ -299,7 +299,15 @@ public final class ZoneMoveRequests {
           status.setImportedPage(page);
         }
       }
-      case RECORD_COMMITS -> status.setRecordedCommits(request.getRecordCommits());
+      case RECORD_COMMITS -> {
+        // After the end, a restore of the source may have left these decisions undecided.
+        if (move.state() == ZoneMove.State.OPEN || state.restores.isSuspended()) {
+          status.setRecordedCommits(request.getRecordCommits());
+          if (request.getRecordCommits().hasPrunedTimestamp()) {
+            state.zoneMoves.updateRow(move).setHasCommitNames(true);
+          }
+        }
+      }
       case ACTIVATE -> {
         if (!isCancelled && !row.hasSeal()) {
           activateZone(move, verifySeal(move, request.getActivate()));
@@ -342,6 +350,7 @@ public final class ZoneMoveRequests {
 
   private void describeTarget(ZoneMove move, ZoneMoveStatus.Builder status) {
     ZoneMoveRowOrBuilder row = state.zoneMoves.getRow(move);
+    status.setHasCommitNames(row.getHasCommitNames());
     if (move.state() == ZoneMove.State.CANCELLED) {
       status
           .setPhase(ZoneMovePhase.ZONE_CANCELLED)

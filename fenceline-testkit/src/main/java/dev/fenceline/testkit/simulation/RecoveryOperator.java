@@ -18,7 +18,6 @@ import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -72,7 +71,6 @@ final class RecoveryOperator {
   private boolean lacksShard;
 
   private boolean needsAllFiles;
-  private int interruptedMoveId;
 
   RecoveryOperator(
       SimulatedCluster cluster,
@@ -198,7 +196,7 @@ final class RecoveryOperator {
   }
 
   /** Returns the Unix time in seconds before which a date may be pruned. */
-  private long getRetentionStart() {
+  long getRetentionStart() {
     return cluster.getTrueTimeMillis() / 1000
         - cluster.getConfig().getSetting(Setting.RETENTION_SECONDS);
   }
@@ -216,18 +214,14 @@ final class RecoveryOperator {
       return cluster.getPlan().settings().containsKey(Setting.RETENTION_SECONDS);
     }
     if (waiverId.contains(":move-")) {
-      // A move without a shard lacks its names only if it has not ended by itself.
-      return lacksShard ? waiverId.endsWith(":move-" + interruptedMoveId) : !hasExternalService();
+      // Both groups' blocks have the names and the pages of a sealed move until they are pruned.
+      return !lacksShard
+          && !hasExternalService()
+          && cluster.getPlan().settings().containsKey(Setting.RETENTION_SECONDS);
     }
     // This operator passes no backup, and one without blocks cannot show that there was no shard.
     return !hasExternalService()
         && (waiverId.endsWith(":external-service") || waiverId.endsWith(":backup"));
-  }
-
-  /** Must precede each restart of a group. */
-  void noteOpenMove() {
-    ZoneMove open = cluster.getMembership().getConfig().log().findOpenZoneMove();
-    interruptedMoveId = open == null ? interruptedMoveId : open.id();
   }
 
   /** Passes certificates to a repeated acceptance, and returns whether the command has finished. */
@@ -245,13 +239,10 @@ final class RecoveryOperator {
               for (Certificate certificate : savedFiles.certificates) {
                 Verdict verdict =
                     VoteCertificates.parseAnyFormat(certificate).result().getVerdict();
-                // The command skips a decision that its home has pruned.
-                if (verdict.getDecision().getDate() >= getRetentionStart()
-                    && late.listRefusals().stream()
-                        .noneMatch(
-                            refusal ->
-                                refusal.dropped().getDecision().equals(verdict.getDecision()))) {
-                  oracle.observeLateCertificate(certificate);
+                if (late.listRefusals().stream()
+                    .noneMatch(
+                        refusal -> refusal.dropped().getDecision().equals(verdict.getDecision()))) {
+                  oracle.observeLateCertificate(certificate, getRetentionStart());
                 }
               }
               return late.listMissingParts();

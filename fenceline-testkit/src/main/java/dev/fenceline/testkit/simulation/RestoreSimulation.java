@@ -335,7 +335,6 @@ final class RestoreSimulation {
 
   private List<Integer> restartGroups() {
     List<Integer> victims = drawVictims();
-    operator.noteOpenMove();
     for (int group : victims) {
       countEvent(
           backups.get(group).restartGroup() ? "restarts_from_survivors" : "restarts_with_loss");
@@ -376,7 +375,7 @@ final class RestoreSimulation {
     cluster.runFor(Duration.ofSeconds(2));
     cluster.runUntilClear(Simulation.PROGRESS_TIMEOUT, this::findUnsettledNode);
 
-    oracle.checkSettledState(operator.hasExternalService());
+    oracle.checkSettledState(operator.hasExternalService(), operator.getRetentionStart());
   }
 
   private @Nullable String findUnsettledNode() {

@@ -11,7 +11,6 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.testkit.simulation.invariant.RestoreOracle;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,8 +81,7 @@ class LostOutcomeScenarioTest {
     return new CertificateSource() {
       @Override
       public void visitCertificates(CertificateVisitor visitor) throws IOException {
-        visitor.visitCertificate(
-            "compensation", outcome.certificate());
+        visitor.visitCertificate("compensation", outcome.certificate());
       }
 
       @Override

@@ -84,6 +84,9 @@ public final class RestoreOracle {
   /** The operator has accepted that the effects which these moves have copied can apply again. */
   private final Set<Integer> waivedMoveIds = new HashSet<>();
 
+  /** The late certificates since the last plan that count unless their date has been pruned. */
+  private final List<Verdict> expiredLateVerdicts = new ArrayList<>();
+
   /** A group may have pruned the decisions with a lower date. */
   private long retainedDate;
 
@@ -173,10 +176,17 @@ public final class RestoreOracle {
     retainedDate = Math.max(retainedDate, date);
   }
 
-  /** Takes a certificate that a finished command has neither refused nor found to be pruned. */
-  public void observeLateCertificate(Certificate certificate) {
+  /**
+   * Takes a certificate that a finished command has not refused. The command skips a pruned
+   * decision, which only a date below {@code retentionStart} can have.
+   */
+  public void observeLateCertificate(Certificate certificate, long retentionStart) {
     Verdict verdict = Objects.requireNonNull(certificates.get(certificate));
-    addKnownOutcome(verdict.getDecision(), OutcomeId.fromOutcome(verdict.getOutcome()));
+    if (verdict.getDecision().getDate() < retentionStart) {
+      expiredLateVerdicts.add(verdict);
+    } else {
+      addKnownOutcome(verdict.getDecision(), OutcomeId.fromOutcome(verdict.getOutcome()));
+    }
   }
 
   /**
@@ -205,6 +215,7 @@ public final class RestoreOracle {
     ChainContents kept = readContents(chains);
     ChainContents recorded = readContents(records);
     knownOutcomes.clear();
+    expiredLateVerdicts.clear();
     Stream.of(pinnedOutcomes, kept.outcomes, recorded.outcomes)
         .forEach(source -> source.forEach(this::addKnownOutcome));
     files.forEach(
@@ -335,8 +346,17 @@ public final class RestoreOracle {
 
   /**
    * Requires that no group is suspended or has a reservation, and that any consumer has caught up.
+   *
+   * @param retentionStart no decision from this date on is exempt, even if a group has pruned it
    */
-  public void checkSettledState(boolean hasConsumer) {
+  public void checkSettledState(boolean hasConsumer, long retentionStart) {
+    retainedDate = Math.min(retainedDate, retentionStart);
+    expiredLateVerdicts.stream()
+        .filter(verdict -> verdict.getDecision().getDate() >= retainedDate)
+        .forEach(
+            verdict ->
+                addKnownOutcome(
+                    verdict.getDecision(), OutcomeId.fromOutcome(verdict.getOutcome())));
     ChainContents contents = checkSafety();
     Stream.of(knownOutcomes, contents.outcomes)
         .forEach(
