@@ -65,8 +65,17 @@ public final class SimulatedCluster {
   /** Also registers {@code executorCount} consumers, whose nodes the caller creates. */
   SimulatedCluster(
       ClusterPlan plan, long seed, @Nullable Consumer<String> traceOutput, int executorCount) {
+    this(plan, plan.createConfig(1 + executorCount), seed, traceOutput);
+  }
+
+  /** {@code initialConfig} has the members of {@code plan}, and may have other terminals. */
+  SimulatedCluster(
+      ClusterPlan plan,
+      ClusterConfig initialConfig,
+      long seed,
+      @Nullable Consumer<String> traceOutput) {
     this.plan = plan;
-    config = plan.createConfig(1 + executorCount);
+    config = initialConfig;
     membership = new Membership(config);
     random = new SplittableRandom(seed);
     trace = new Trace(queue, traceOutput);

@@ -61,6 +61,7 @@ final class SimulatedConnection implements Connection {
       handleDisconnection();
       return;
     }
+    network.recordHandshake(process.getHost(), peer);
     SimulatedConnection accepted = target.acceptConnection(process.getHost());
     Pipe forward = new Pipe(network, this, accepted);
     Pipe backward = new Pipe(network, accepted, this);

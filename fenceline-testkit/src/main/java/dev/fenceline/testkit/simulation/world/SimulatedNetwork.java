@@ -33,6 +33,7 @@ public final class SimulatedNetwork {
   private int[][] blockCounts = new int[0][];
 
   private long[][] extraDelayNanos = new long[0][];
+  private BiConsumer<Principal, Principal> handshakeListener = (_, _) -> {};
   private Frame lastSentFrame = Frame.getDefaultInstance();
   private Frame lastCopy = Frame.getDefaultInstance();
 
@@ -77,6 +78,15 @@ public final class SimulatedNetwork {
 
   public void addFilter(FrameFilter filter) {
     filters.add(filter);
+  }
+
+  /** {@code listener} gets the dialing and the accepting principal of each new socket. */
+  public void setHandshakeListener(BiConsumer<Principal, Principal> listener) {
+    handshakeListener = listener;
+  }
+
+  void recordHandshake(Host dialer, Host acceptor) {
+    handshakeListener.accept(dialer.getPrincipal(), acceptor.getPrincipal());
   }
 
   public void removeFilter(FrameFilter filter) {

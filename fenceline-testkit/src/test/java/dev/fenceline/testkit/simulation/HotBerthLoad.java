@@ -1,0 +1,131 @@
+package dev.fenceline.testkit.simulation;
+
+import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.client.ClientOptions;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.testkit.simulation.world.NetworkProfile;
+import dev.fenceline.testkit.workload.DecisionSource;
+import dev.fenceline.testkit.workload.PlannedDecision;
+import dev.fenceline.testkit.workload.PortMix;
+import dev.fenceline.testkit.workload.ProfileOptions;
+import dev.fenceline.testkit.workload.ProfileWorkload;
+import dev.fenceline.testkit.workload.RateSchedule;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * The hot-berth profile on terminals of 4 groups and one coordinator each. Group 0 has the berth,
+ * so it shares decisions with every group, but a terminal with only 3.
+ */
+final class HotBerthLoad {
+  static final int GROUPS_PER_TERMINAL = 4;
+  private static final int ZONES_PER_TERMINAL = 8;
+
+  final SimulatedCluster cluster;
+
+  /** Gets each decision with its commit latency, or with null if it is refused or unknown. */
+  BiConsumer<PlannedDecision, Duration> listener = (_, _) -> {};
+
+  HotBerthLoad(int terminalCount, long seed) {
+    var network = new NetworkProfile(700_000, 200_000, 1, 30_000_000_000L, 1 << 16);
+    var plan =
+        new ClusterPlan(
+            terminalCount * GROUPS_PER_TERMINAL,
+            terminalCount,
+            Map.of(),
+            network,
+            700_000,
+            Map.of(),
+            Set.of());
+    cluster = new SimulatedCluster(plan, divideTerminals(plan.createConfig(1)), seed, null);
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  /** Schedules {@code portRate} ordinary decisions and {@code hotBranchRate} bids a second. */
+  void scheduleDecisions(int portRate, int hotBranchRate, int seconds) {
+    var profile =
+        new ProfileOptions(
+            portRate,
+            seconds,
+            1,
+            RateSchedule.STEADY,
+            new ProfileOptions.MillisRange(100, 500),
+            Map.of(ProfileOptions.Component.HOT_BERTH, (double) hotBranchRate),
+            ProfileOptions.HotBerthRole.MIXED,
+            0,
+            0,
+            PortMix.DEFAULTS);
+    DecisionSource source =
+        new ProfileWorkload(cluster.getConfig(), profile, "hot").openAllSources(0);
+    for (PlannedDecision next = source.readDecision(); next != null; next = source.readDecision()) {
+      PlannedDecision plan = next;
+      cluster.getQueue().schedule(plan.launchNanos(), () -> launchDecision(plan));
+    }
+  }
+
+  private void launchDecision(PlannedDecision plan) {
+    FencelineClient client = cluster.getCoordinator(plan.coordinator()).getClient();
+    try {
+      Decision decision =
+          client.launch(client.createDecisionId(plan.home(), plan.name()), plan.branches());
+      cluster.getQueue().schedule(plan.thinkNanos(), () -> commitDecision(plan, decision));
+    } catch (FencelineException refusal) {
+      if (refusal.getCode() != FencelineException.Code.RESOURCE_EXHAUSTED) {
+        throw refusal;
+      }
+      listener.accept(plan, null);
+    }
+  }
+
+  private void commitDecision(PlannedDecision plan, Decision decision) {
+    long startNanos = cluster.getQueue().getNowNanos();
+    var _ =
+        decision
+            .commit(
+                decision.getBranchIds(), ClientOptions.DEFAULTS.timeout(), CertificateFormat.VOTES)
+            .whenComplete(
+                (outcome, _) ->
+                    listener.accept(
+                        plan,
+                        outcome instanceof Outcome.Certified
+                            ? Duration.ofNanos(cluster.getQueue().getNowNanos() - startNanos)
+                            : null));
+  }
+
+  private static ClusterConfig divideTerminals(ClusterConfig config) {
+    Map<String, ClusterConfig.Terminal> terminals = new TreeMap<>();
+    for (int first = 0; first < config.groupCount(); first += GROUPS_PER_TERMINAL) {
+      Map<String, Integer> zones = new HashMap<>();
+      for (int zone = 0; zone < ZONES_PER_TERMINAL; zone++) {
+        zones.put("quay-" + (zone + 1), first + zone % GROUPS_PER_TERMINAL);
+      }
+      List<Integer> groups = IntStream.range(first, first + GROUPS_PER_TERMINAL).boxed().toList();
+      terminals.put(
+          "T%02d".formatted(terminals.size() + 1), new ClusterConfig.Terminal(groups, zones));
+    }
+    Map<Principal, ClusterConfig.Member> members = new LinkedHashMap<>(config.members());
+    for (Principal coordinator : config.getPrincipals(Principal.Role.COORDINATOR)) {
+      ClusterPlan.addMember(members, coordinator, terminals.keySet(), List.of());
+    }
+    return new ClusterConfig(
+        config.clusterId(),
+        "",
+        config.groupCount(),
+        members,
+        terminals,
+        config.settings(),
+        config.log());
+  }
+}
