@@ -17,8 +17,10 @@ import java.util.List;
 final class ForeignProofs {
   private final CertificateVerifier verifier;
   private final ForkDetector forkDetector;
+  private final GroupLinks links;
 
-  ForeignProofs(CertificateVerifier verifier, ForkDetector forkDetector) {
+  ForeignProofs(CertificateVerifier verifier, ForkDetector forkDetector, GroupLinks links) {
+    this.links = links;
     this.forkDetector = forkDetector;
     this.verifier = verifier;
   }
@@ -35,7 +37,9 @@ final class ForeignProofs {
   boolean hasValidProofs(ParsedBatch batch) {
     try {
       for (CertifiedResults results : listResults(batch)) {
-        forkDetector.observeProof(results.getProof(), verifyProof(results));
+        Receipt receipt = verifyProof(results);
+        forkDetector.observeProof(results.getProof(), receipt);
+        links.recordProof(receipt);
       }
       return true;
     } catch (InvalidCertificateException _) {

@@ -1,5 +1,11 @@
 package dev.fenceline.server.replica;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.HashMap;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.runtime.Connection;
@@ -13,9 +19,11 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * This replica's connections to the replicas of other groups. The leader and its successor stay
- * connected to every group with which they share a terminal, so that a leader change on either side
- * needs no handshake. Other connections open on demand, and close when idle.
+ * This replica's connections to the replicas of other groups. The leader and its successor keep
+ * <em>standby links</em>, so that a leader change on either side needs no handshake: to every
+ * replica of the groups with which they share a terminal, and to the leader of every other group
+ * whose results this group has recently ordered. Other connections open on demand, and close when
+ * idle. See journal/standby-links.md.
  */
 final class GroupLinks {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -23,8 +31,17 @@ final class GroupLinks {
   /** Of all frames that await a handshake. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
-  /** A silent connection may be broken, and has no packet to acknowledge. */
-  private static final long SHARED_LINK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /**
+   * A standby link opens at a random time in this range. All partners of a hot group learn of its
+   * new leader together, and that leader has no CPU time for their handshakes at first.
+   */
+  private static final long MIN_STANDBY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long MAX_STANDBY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** Shows the recipient that a replica has dialed, and not a tool with that replica's key. */
+  private static final Frame EMPTY_RESULTS =
+      Frame.newBuilder().setCertifiedResults(CertifiedResults.getDefaultInstance()).build();
 
   private static final class Link {
     final Connection connection;
@@ -37,19 +54,30 @@ final class GroupLinks {
 
   private record QueuedFrame(Connection connection, Frame frame, long queuedAtNanos) {}
 
+  /** The highest certified epoch of another group, and the time of its last proof. */
+  private record Partner(long epoch, long lastProofNanos) {}
+
   private final Environment environment;
+  private final Principal self;
+  private final long startNanos;
   private BitSet neighborGroups;
   private final Map<Principal, Link> links = new LinkedHashMap<>();
 
-  /** The connections on which replicas of lower groups have recently sent results. */
-  private final Map<Principal, Link> sharedLinks = new LinkedHashMap<>();
+  /** The connections that other groups' replicas have dialed, and have sent results on. */
+  private final Map<Principal, Connection> inboundConnections = new HashMap<>();
+
+  private final Map<Integer, Partner> partners = new TreeMap<>();
+
+  /** When each standby link that does not exist yet opens. */
+  private final Map<Principal, Long> standbyDialNanos = new HashMap<>();
 
   private final List<QueuedFrame> queuedFrames = new ArrayList<>();
   private int queuedByteCount;
 
   GroupLinks(Environment environment) {
     this.environment = environment;
-    Principal self = environment.keyring().getPrincipal();
+    this.self = environment.keyring().getPrincipal();
+    this.startNanos = environment.scheduler().getMonotonicNanos();
     this.neighborGroups = environment.config().findNeighborGroups(self.group());
     environment
         .membership()
@@ -68,22 +96,54 @@ final class GroupLinks {
     return link.connection;
   }
 
-  /** Call it when valid results arrive on {@code connection}. */
-  void recordResults(Connection connection) {
-    if (connection.getPeer().group() < environment.keyring().getPrincipal().group()) {
-      Link link = new Link(connection);
-      link.lastUsedNanos = environment.scheduler().getMonotonicNanos();
-      sharedLinks.put(connection.getPeer(), link);
+  /** Call it for each verified proof that this group orders. */
+  void recordProof(Receipt receipt) {
+    int group = receipt.getGroup();
+    if (group != self.group()) {
+      partners.put(
+          group,
+          new Partner(
+              Math.max(receipt.getEpoch(), getKnownEpoch(group)),
+              environment.scheduler().getMonotonicNanos()));
     }
   }
 
+  /** Returns the highest epoch in the recent proofs of {@code group}, or 0. */
+  long getKnownEpoch(int group) {
+    Partner partner = partners.get(group);
+    return partner == null ? 0 : partner.epoch;
+  }
+
+  /** Call it when a frame of results, even an empty one, arrives on {@code connection}. */
+  void recordResults(Connection connection) {
+    if (!isOutbound(connection)) {
+      inboundConnections.put(connection.getPeer(), connection);
+    }
+  }
+
+  /** Call it for each new socket to or from a replica of another group. */
+  void onConnected(Connection connection) {
+    if (isOutbound(connection) && !neighborGroups.get(connection.getPeer().group())) {
+      connection.send(EMPTY_RESULTS);
+    }
+    sendQueuedFrames();
+  }
+
+  void onDisconnected(Connection connection) {
+    inboundConnections.remove(connection.getPeer(), connection);
+  }
+
   /**
-   * Like {@link #sendFrame}, but two replicas that exchange results both use the connection of the
-   * lower group's, so that their data packets carry the TCP acknowledgements.
+   * Like {@link #sendFrame}, but it uses the connection that {@code replica} has dialed if that
+   * saves a handshake. With two connections, both replicas use the lower group's, so that their data
+   * packets carry the TCP acknowledgements.
    */
   void sendResults(Principal replica, Frame frame) {
-    Link shared = sharedLinks.get(replica);
-    if (shared == null || !shared.connection.send(frame)) {
+    Connection inbound =
+        replica.group() < self.group() || !isConnected(replica)
+            ? inboundConnections.get(replica)
+            : null;
+    if (inbound == null || !inbound.send(frame)) {
       sendFrame(replica, frame);
     }
   }
@@ -101,7 +161,7 @@ final class GroupLinks {
   }
 
   /** Sends the frames whose handshake has ended, and drops those that {@link Resolver} replaces. */
-  void sendQueuedFrames() {
+  private void sendQueuedFrames() {
     long nowNanos = environment.scheduler().getMonotonicNanos();
     queuedFrames.removeIf(
         queued -> {
@@ -115,13 +175,15 @@ final class GroupLinks {
   }
 
   void onTick(long nowNanos, boolean isLeaderOrSuccessor) {
-    if (isLeaderOrSuccessor) {
-      neighborGroups.stream().forEach(this::connectGroup);
+    partners.values().removeIf(partner -> nowNanos - partner.lastProofNanos > IDLE_TIMEOUT_NANOS);
+    Set<Principal> standbyPeers = isLeaderOrSuccessor ? listStandbyPeers() : Set.of();
+    standbyDialNanos.keySet().retainAll(standbyPeers);
+    for (Principal replica : standbyPeers) {
+      if (links.containsKey(replica) || isStandbyDialDue(replica, nowNanos)) {
+        getConnection(replica);
+      }
     }
     sendQueuedFrames();
-    sharedLinks
-        .values()
-        .removeIf(link -> nowNanos - link.lastUsedNanos > SHARED_LINK_TIMEOUT_NANOS);
     for (Link link : List.copyOf(links.values())) {
       if (nowNanos - link.lastUsedNanos > IDLE_TIMEOUT_NANOS) {
         links.remove(link.connection.getPeer());
@@ -130,9 +192,37 @@ final class GroupLinks {
     }
   }
 
-  private void connectGroup(int group) {
-    for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
-      getConnection(Principal.ofReplica(group, index));
+  private boolean isOutbound(Connection connection) {
+    Link link = links.get(connection.getPeer());
+    return link != null && link.connection.equals(connection);
+  }
+
+  private Set<Principal> listStandbyPeers() {
+    Set<Principal> peers = new LinkedHashSet<>();
+    for (int group : neighborGroups.stream().toArray()) {
+      for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
+        peers.add(Principal.ofReplica(group, index));
+      }
     }
+    partners.forEach(
+        (group, partner) ->
+            peers.add(Principal.ofReplica(group, Quorums.getLeaderIndex(partner.epoch))));
+    return peers;
+  }
+
+  /** A replica that has just started connects to its neighbors at once. */
+  private boolean isStandbyDialDue(Principal replica, long nowNanos) {
+    if (nowNanos - startNanos < MIN_STANDBY_DELAY_NANOS && neighborGroups.get(replica.group())) {
+      return true;
+    }
+    long dialNanos =
+        standbyDialNanos.computeIfAbsent(
+            replica,
+            _ ->
+                nowNanos
+                    + environment
+                        .random()
+                        .nextLong(MIN_STANDBY_DELAY_NANOS, MAX_STANDBY_DELAY_NANOS));
+    return nowNanos - dialNanos >= 0;
   }
 }

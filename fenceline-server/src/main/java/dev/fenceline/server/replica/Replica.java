@@ -89,7 +89,7 @@ public final class Replica implements Endpoint, FramePreparer {
     } else if (peer.role() != Principal.Role.REPLICA) {
       services.clients.addConnection(connection);
     } else {
-      services.groupLinks.sendQueuedFrames();
+      services.groupLinks.onConnected(connection);
     }
   }
 
@@ -100,6 +100,7 @@ public final class Replica implements Endpoint, FramePreparer {
     services.clients.removeConnection(connection);
     services.streamService.onDisconnected(connection);
     services.relayService.onDisconnected(connection);
+    services.groupLinks.onDisconnected(connection);
     if (isOtherMember(connection.getPeer())) {
       services.consensus.onPeerDisconnected(connection.getPeer().index());
     }

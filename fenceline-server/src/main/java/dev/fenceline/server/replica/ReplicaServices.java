@@ -88,7 +88,8 @@ final class ReplicaServices {
     pool = new RequestPool(environment.config(), self.group(), provisional);
     parser = new InputParser(environment);
     preparer = new InputPreparer(environment);
-    ForeignProofs foreignProofs = new ForeignProofs(verifier, forkDetector);
+    groupLinks = new GroupLinks(environment);
+    ForeignProofs foreignProofs = new ForeignProofs(verifier, forkDetector, groupLinks);
     keyExchange = new KeyExchange(environment);
     voteAuthenticators = new VoteAuthenticators(self, keyExchange);
     macVerifier = new MacVerifier(verifier, keyExchange, this::findSessionKey, configService);
@@ -133,7 +134,6 @@ final class ReplicaServices {
             restoreStatus,
             configService.getWithdrawals());
     streamService = new StreamService(environment, chain, store, configService.getWithdrawals());
-    groupLinks = new GroupLinks(environment);
     resultForwarder = new ResultForwarder(environment, consensus, groupLinks, chain);
     deliveryReporter = new DeliveryReporter(environment, consensus, groupLinks);
     deliveryAudit = new DeliveryAudit(environment.scheduler(), consensus, resultForwarder);

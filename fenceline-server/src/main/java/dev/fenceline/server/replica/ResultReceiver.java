@@ -23,6 +23,7 @@ record ResultReceiver(
   /** A follower forwards and times the results, like any verified batch. */
   void onResults(Connection connection, CertifiedResults results) {
     Principal sender = connection.getPeer();
+    links.recordResults(connection);
     if (results.getVerdictsCount() == 0 && results.getVotesCount() == 0) {
       return;
     }
@@ -32,7 +33,6 @@ record ResultReceiver(
       if (!sender.isReplicaOf(receipt.getGroup())) {
         return;
       }
-      links.recordResults(connection);
       deliveryReporter.recordDelivery(sender, receipt);
       if (!forkDetector.isForked(receipt.getGroup())) {
         submitService.submitResults(sender, results);

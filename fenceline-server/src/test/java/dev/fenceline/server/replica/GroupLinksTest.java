@@ -33,23 +33,35 @@ class GroupLinksTest {
               new Random(0)));
 
   @Test
-  void usesTheConnectionOfALowerGroupUntilItIsSilent() {
+  void usesTheConnectionOfALowerGroupUntilItCloses() {
+    links.getConnection(LOWER_LEADER);
     RecordingConnection inbound = new RecordingConnection(LOWER_LEADER);
     exchangeResults(inbound);
-    assertThat(inbound.frames).hasSize(1);
-    assertThat(listOutboundFrames(LOWER_LEADER)).isEmpty();
-
-    scheduler.advance(300);
+    scheduler.advance(5_000);
     links.onTick(scheduler.getMonotonicNanos(), false);
     links.sendResults(LOWER_LEADER, FRAME);
-    assertThat(inbound.frames).hasSize(1);
+    assertThat(inbound.frames).hasSize(2);
+    assertThat(listOutboundFrames(LOWER_LEADER)).isEmpty();
+
+    links.onDisconnected(inbound);
+    links.sendResults(LOWER_LEADER, FRAME);
+    assertThat(inbound.frames).hasSize(2);
     assertThat(listOutboundFrames(LOWER_LEADER)).hasSize(1);
   }
 
   @Test
   void usesItsOwnConnectionToAHigherGroup() {
+    links.getConnection(HIGHER_LEADER);
     exchangeResults(new RecordingConnection(HIGHER_LEADER));
     assertThat(listOutboundFrames(HIGHER_LEADER)).hasSize(1);
+  }
+
+  @Test
+  void usesTheConnectionOfAHigherGroupIfItHasNone() {
+    RecordingConnection inbound = new RecordingConnection(HIGHER_LEADER);
+    exchangeResults(inbound);
+    assertThat(inbound.frames).hasSize(1);
+    assertThat(links.isConnected(HIGHER_LEADER)).isFalse();
   }
 
   @Test
