@@ -290,12 +290,21 @@ public final class Engine implements StateMachine {
       }
       List<String> names =
           reserved.listResources().stream().map(Resource::getName).distinct().toList();
-      int homeGroup = reserved.attempt().homeGroup();
-      List<Integer> awaitedGroups =
-          homeGroup == state.group ? reserved.tally().listMissingGroups() : List.of(homeGroup);
-      listed.add(new Reservation(reserved.attempt(), ageMs, names, awaitedGroups));
+      listed.add(new Reservation(reserved.attempt(), ageMs, names, listAwaitedGroups(reserved)));
     }
     return listed;
+  }
+
+  @Override
+  public boolean isAwaitingResult(ParsedAttempt attempt, int group) {
+    ReservedAttempt reserved =
+        state.reservations.findAttempt(DecisionIds.createDecisionId(attempt), attempt.id());
+    return reserved != null && listAwaitedGroups(reserved).contains(group);
+  }
+
+  private List<Integer> listAwaitedGroups(ReservedAttempt reserved) {
+    int homeGroup = reserved.attempt().homeGroup();
+    return homeGroup == state.group ? reserved.tally().listMissingGroups() : List.of(homeGroup);
   }
 
   @Override

@@ -122,6 +122,9 @@ public interface StateMachine {
    */
   boolean isResolvePremature(ParsedAttempt attempt);
 
+  /** Returns whether {@code attempt} is reserved, and awaits a result of {@code group}. */
+  boolean isAwaitingResult(ParsedAttempt attempt, int group);
+
   /** Returns up to {@code limit} reservations of at least {@code minimumAgeMs}, oldest first. */
   List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit);
 

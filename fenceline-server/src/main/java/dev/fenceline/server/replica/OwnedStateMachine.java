@@ -237,6 +237,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public boolean isAwaitingResult(ParsedAttempt attempt, int group) {
+    return getDelegate().isAwaitingResult(attempt, group);
+  }
+
+  @Override
   public List<Reservation> listReservations(long wallClockMs, long minimumAgeMs, int limit) {
     return getDelegate().listReservations(wallClockMs, minimumAgeMs, limit);
   }

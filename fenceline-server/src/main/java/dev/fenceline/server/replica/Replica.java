@@ -90,6 +90,7 @@ public final class Replica implements Endpoint, FramePreparer {
       services.clients.addConnection(connection);
     } else {
       services.groupLinks.onConnected(connection);
+      services.resolver.onConnected(peer);
     }
   }
 
@@ -151,6 +152,7 @@ public final class Replica implements Endpoint, FramePreparer {
     services.clients.onTick();
     services.groupLinks.onTick(now, services.consensus.isLeaderOrSuccessor());
     services.resultForwarder.onTick(now);
+    services.resultSubscriber.onTick(now);
     services.deliveryReporter.onTick(now);
     services.diskSpace.onTick(now);
     services.readBarrier.onTick(now);

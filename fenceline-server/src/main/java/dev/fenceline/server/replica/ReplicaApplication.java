@@ -54,6 +54,7 @@ final class ReplicaApplication implements Application {
 
   @Override
   public ByteString executeBlock(Block block, ByteString blockHash, Content content) {
+    services.resultSubscriber.onBlockExecuted((BlockContent) content);
     ByteString receipt = services.chain.executeBlock(block, blockHash, (BlockContent) content);
     services.readBarrier.onBlockExecuted();
     return receipt;

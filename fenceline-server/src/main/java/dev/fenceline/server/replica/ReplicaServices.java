@@ -55,6 +55,7 @@ final class ReplicaServices {
   final ResultForwarder resultForwarder;
   final DeliveryReporter deliveryReporter;
   final DeliveryAudit deliveryAudit;
+  final ResultSubscriber resultSubscriber;
   final Resolver resolver;
   final RelayService relayService;
   final StatusService statusService;
@@ -137,6 +138,7 @@ final class ReplicaServices {
     resultForwarder = new ResultForwarder(environment, consensus, groupLinks, chain);
     deliveryReporter = new DeliveryReporter(environment, consensus, groupLinks);
     deliveryAudit = new DeliveryAudit(environment.scheduler(), consensus, resultForwarder);
+    resultSubscriber = new ResultSubscriber(environment, submitService, groupLinks);
     resolver =
         new Resolver(
             environment,
@@ -144,6 +146,7 @@ final class ReplicaServices {
             chain,
             submitService,
             groupLinks,
+            resultSubscriber,
             verifier,
             forkDetector,
             diskSpace);

@@ -1,112 +1,182 @@
 package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
-import java.util.function.Predicate;
+import dev.fenceline.engine.StateMachine.Reservation;
+import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.batch.ParsedAttempt;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the Resolve requests that a replica sends to one other group. If either group is slow, old
- * reservations mostly wait for results that are only queued, and ordering the requests of 7
- * replicas and their answers would slow both further. So a batch that is not answered and ordered
- * by the next round is followed by samples. The interval grows too, since a hot group hears from
- * every replica of the cluster. See journal/bug-overload-collapse.md and bug-hot-group-collapse.md.
+ * Decides when a replica asks one other group about which attempts, and which of its replicas. One
+ * batch is outstanding at a time, so the requests follow the speed of that group. Silence backs off
+ * the whole group; an answer that settles nothing backs off only its attempts. See
+ * journal/resolver-flow-control.md.
  */
 final class ResolveWindow {
+  /** The limit of a batch that follows an unanswered one. */
   static final int SAMPLE_REQUEST_COUNT = 4;
 
-  /** A leader sends a full batch after this many rounds, even if no sample is prompt. */
-  static final int LEADER_SAMPLED_ROUNDS = 8;
+  /** The first two timeouts may be those of faulty replicas. Each further one doubles. */
+  static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
-  /** Followers only cover for a faulty leader, so each step from it adds this many rounds. */
-  static final int FOLLOWER_SAMPLED_ROUNDS = 32;
+  /** For the leader. Each step from the leader adds this to it, and to the maximum interval. */
+  static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-  /** A leader asks in each of this many rounds, which gets it past 2 silent replicas. */
-  static final int LEADER_ROUNDS_BEFORE_BACKOFF = 8;
+  /** Between the leader's requests for one attempt. */
+  static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private final Predicate<ByteString> isBatchPending;
+  /** The last request for an attempt. Once it is answered, the next is due at {@code dueNanos}. */
+  private record SentRequest(
+      ParsedAttempt attempt, ByteString batchDigest, int replicaIndex, long dueNanos) {}
 
-  /** The last batch sent. */
-  private @Nullable ByteString sentDigest;
+  private final int leaderDistance;
+  private final RandomGenerator random;
+  private final Map<ByteString, SentRequest> requestsByAttempt = new HashMap<>();
+  private int replicaIndex;
+  private long selectionNanos;
 
-  private long sentRound;
-  private boolean isAnswered;
-  private boolean isRefused;
+  /** Whether a timeout runs since {@code startNanos}, for a handshake or a reply. */
+  private boolean isTimerRunning;
 
-  /** This replica's own batch with the last answers. */
-  private @Nullable ByteString answerDigest;
+  private long startNanos;
 
-  /** The successive batches that were refused, or not answered and ordered within their round. */
-  private int missedBatchCount;
+  /** The outstanding batch, unless it awaits a handshake. */
+  private @Nullable ByteString batchDigest;
 
-  private long lastFullRound;
-  private boolean isSlow;
-  private boolean wasPrompt;
+  /** The timeouts since the last reply within {@code MIN_TIMEOUT_NANOS}. */
+  private int timeoutCount;
 
-  /** {@code isBatchPending} tells whether this group has yet to commit a batch. */
-  ResolveWindow(Predicate<ByteString> isBatchPending) {
-    this.isBatchPending = isBatchPending;
+  private boolean isLastBatchAnswered = true;
+
+  /** {@code leaderDistance} is that of the asking replica from its own leader. */
+  ResolveWindow(int leaderDistance, int replicaIndex, RandomGenerator random, long nowNanos) {
+    this.leaderDistance = leaderDistance;
+    this.random = random;
+    this.replicaIndex = replicaIndex;
+    this.selectionNanos = nowNanos;
+    this.startNanos = nowNanos;
   }
 
-  /** Call it in every round, before any batch is sent. */
-  void startRound(long round) {
-    if (sentDigest != null && round == sentRound + 1) {
-      wasPrompt = isAnswered && !hasPendingAnswer();
-      missedBatchCount = wasPrompt ? 0 : missedBatchCount + 1;
-      // A refusal shows nothing about the time to order.
-      isSlow = isRefused ? isSlow : !wasPrompt;
+  int getReplicaIndex() {
+    return replicaIndex;
+  }
+
+  long getLastBatchNanos() {
+    return startNanos;
+  }
+
+  boolean isAwaitingHandshake() {
+    return isTimerRunning && batchDigest == null;
+  }
+
+  boolean isAwaitingReply() {
+    return batchDigest != null;
+  }
+
+  /** Returns the attempt with this id if it has been requested, and is still overdue. */
+  @Nullable ParsedAttempt findAttempt(ByteString attemptId) {
+    SentRequest request = requestsByAttempt.get(attemptId);
+    return request == null ? null : request.attempt;
+  }
+
+  /** Forgets the attempts outside {@code overdue}, and ends a batch that has timed out. */
+  void update(List<Reservation> overdue, long nowNanos) {
+    requestsByAttempt
+        .keySet()
+        .retainAll(overdue.stream().map(next -> next.attempt().id()).collect(Collectors.toSet()));
+    long timeoutNanos =
+        Math.min(
+            MIN_TIMEOUT_NANOS << Math.clamp(timeoutCount - 1L, 0, 16),
+            MAX_TIMEOUT_NANOS * (1 + leaderDistance));
+    if (isTimerRunning && nowNanos - startNanos >= timeoutNanos) {
+      timeoutCount++;
+      isLastBatchAnswered = false;
+      skipReplica(nowNanos);
+    } else if (overdue.isEmpty() && isAwaitingHandshake()) {
+      isTimerRunning = false;
     }
   }
 
-  /** Returns whether the last batch has a reply with results, however late. */
-  boolean isAnswered() {
-    return isAnswered;
+  /** Abandons the outstanding batch, and asks the next replica for its attempts. */
+  void skipReplica(long nowNanos) {
+    requestsByAttempt.replaceAll(
+        (_, request) ->
+            request.batchDigest.equals(batchDigest)
+                ? new SentRequest(request.attempt, request.batchDigest, replicaIndex, nowNanos)
+                : request);
+    isTimerRunning = false;
+    batchDigest = null;
+    selectNextReplica(nowNanos);
   }
 
-  boolean hasPendingAnswer() {
-    return answerDigest != null && isBatchPending.test(answerDigest);
-  }
-
-  /** Returns whether the previous batch was answered and ordered within its round. */
-  boolean wasPrompt() {
-    return wasPrompt;
-  }
-
-  boolean isBatchDue(long round, int leaderDistance) {
-    long maxInterval = computeSampledRounds(leaderDistance) + 1;
-    if (round - sentRound > 2 * maxInterval) {
-      missedBatchCount = 0;
+  /**
+   * Returns the reservations of the next batch in random order, and starts its timeout. A reply may
+   * be a replay or a false refusal, so a repeated request goes to another replica.
+   */
+  List<Reservation> startBatch(List<Reservation> overdue, long nowNanos) {
+    List<Reservation> due = new ArrayList<>();
+    boolean isRepeated = false;
+    for (Reservation reservation : overdue) {
+      SentRequest request = requestsByAttempt.get(reservation.attempt().id());
+      if (request == null
+          || (nowNanos - request.dueNanos >= 0 && !request.batchDigest.equals(batchDigest))) {
+        due.add(reservation);
+        isRepeated |= request != null && request.replicaIndex == replicaIndex;
+      }
     }
-    int exponent = missedBatchCount - (leaderDistance == 0 ? LEADER_ROUNDS_BEFORE_BACKOFF : 0);
-    return round - sentRound >= Math.min(maxInterval, 1L << Math.clamp(exponent, 0, 30));
-  }
-
-  /** Returns the most requests that the batch of {@code round} may have. */
-  int takeRequestLimit(long round, int leaderDistance) {
-    if (isSlow && round - lastFullRound <= computeSampledRounds(leaderDistance)) {
-      return SAMPLE_REQUEST_COUNT;
+    if (!due.isEmpty() && !isTimerRunning) {
+      if (isRepeated && nowNanos - selectionNanos >= MIN_TIMEOUT_NANOS) {
+        selectNextReplica(nowNanos);
+      }
+      isTimerRunning = true;
+      startNanos = nowNanos;
     }
-    lastFullRound = round;
-    return Integer.MAX_VALUE;
+    Collections.shuffle(due, random);
+    return isLastBatchAnswered ? due : due.subList(0, Math.min(due.size(), SAMPLE_REQUEST_COUNT));
   }
 
-  void recordBatch(ByteString digest, long round) {
-    sentDigest = digest;
-    sentRound = round;
-    isAnswered = false;
-    isRefused = false;
+  /**
+   * An attempt is due again after a quarter to a half of its age. The jitter keeps it from falling
+   * in step with the rotation, and always reaching a liar.
+   */
+  void recordBatch(ByteString digest, List<Reservation> reservations, long nowNanos) {
+    batchDigest = digest;
+    double share = random.nextDouble(0.5, 1);
+    for (Reservation reservation : reservations) {
+      long intervalNanos =
+          Math.min(
+              TimeUnit.MILLISECONDS.toNanos(reservation.ageMs()) / 2,
+              MAX_INTERVAL_NANOS + MAX_TIMEOUT_NANOS * leaderDistance);
+      requestsByAttempt.put(
+          reservation.attempt().id(),
+          new SentRequest(
+              reservation.attempt(),
+              digest,
+              replicaIndex,
+              nowNanos + (long) (share * intervalNanos)));
+    }
   }
 
-  void recordRefusal(ByteString digest) {
-    isRefused |= digest.equals(sentDigest);
+  /** Records the results or the refusal of a batch. */
+  void recordReply(ByteString digest, long nowNanos) {
+    if (digest.equals(batchDigest)) {
+      batchDigest = null;
+      isTimerRunning = false;
+      isLastBatchAnswered = true;
+      timeoutCount = nowNanos - startNanos < MIN_TIMEOUT_NANOS ? 0 : timeoutCount;
+    }
   }
 
-  /** {@code ownDigest} names the batch that orders the answers here, if there are any. */
-  void recordReply(ByteString digest, @Nullable ByteString ownDigest) {
-    isAnswered |= digest.equals(sentDigest);
-    answerDigest = ownDigest == null ? answerDigest : ownDigest;
-  }
-
-  private static long computeSampledRounds(int leaderDistance) {
-    return LEADER_SAMPLED_ROUNDS + (long) FOLLOWER_SAMPLED_ROUNDS * leaderDistance;
+  private void selectNextReplica(long nowNanos) {
+    replicaIndex = (replicaIndex + 1) % Quorums.GROUP_SIZE;
+    selectionNanos = nowNanos;
   }
 }

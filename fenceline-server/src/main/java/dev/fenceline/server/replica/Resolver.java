@@ -1,5 +1,9 @@
 package dev.fenceline.server.replica;
 
+import java.util.function.IntPredicate;
+import java.util.concurrent.TimeUnit;
+import dev.fenceline.engine.StateMachine.Reservation;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
 import dev.fenceline.engine.StateMachine;
@@ -51,7 +55,16 @@ final class Resolver {
   private static final long FOLLOWER_DELAY_MS = 500;
   private static final int LEADER_WATERMARK_ROUNDS = 8;
   private static final int FOLLOWER_WATERMARK_ROUNDS = 80;
-  private static final int ROUNDS_PER_REPLICA = 4;
+  private static final int WATERMARK_REQUESTS_PER_REPLICA = 4;
+  private static final int CLOCK_CHECK_ROUNDS = 4;
+
+  /**
+   * The leader or one of its next two followers is honest. The others are needed only for a release
+   * that 3 replicas must request, or behind a partition, so each step adds this delay instead.
+   */
+  private static final long LATE_FOLLOWER_DELAY_MS = 2_000;
+
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** After this many rounds of a suspension, the interval between requests doubles each time. */
   private static final int SUSPENDED_ROUNDS_BEFORE_BACKOFF = 64;
@@ -65,24 +78,17 @@ final class Resolver {
           .setMigrateDecisions(MigrateDecisionsRequest.getDefaultInstance())
           .build();
 
-  /** A replica of another group. Its replies count even after another one is asked. */
-  private static final class Remote {
-    int awaitedReplyCount;
+  /** The requests to another group since it entered {@code epoch}. */
+  private static final class Target {
+    final long epoch;
+    final ResolveWindow window;
 
-    /** Whether the awaited results went to this leader's predecessor, so nobody withheld them. */
-    boolean isAfterLeaderChange;
-  }
+    /** This replica's own batch with the last answers. */
+    ByteString answerDigest = ByteString.EMPTY;
 
-  /** The replica of another group that is asked at present. */
-  private static final class Selection {
-    final Principal replica;
-    int usedRoundCount;
-
-    /** The round of the first batch of Resolve requests to this replica, once there is one. */
-    long firstResolveRound = Long.MAX_VALUE;
-
-    Selection(Principal replica) {
-      this.replica = replica;
+    Target(long epoch, ResolveWindow window) {
+      this.epoch = epoch;
+      this.window = window;
     }
   }
 
@@ -94,13 +100,21 @@ final class Resolver {
   private final GroupLinks links;
   private final CertificateVerifier verifier;
   private final ForkDetector forkDetector;
-  private final Map<Integer, Selection> selections = new TreeMap<>();
-  private final Map<Principal, Remote> remotes = new HashMap<>();
-  private final Map<Integer, ResolveWindow> windowsByGroup = new HashMap<>();
+  private final ResultSubscriber subscriber;
+  private final Map<Integer, Target> targets = new TreeMap<>();
+
+  /** A replica's replies count even after another one is asked. */
+  private final Map<Principal, Integer> awaitedReplyCounts = new HashMap<>();
+
+  private final Map<Integer, Integer> watermarkRequestCounts = new HashMap<>();
   private final TimeReporter timeReporter;
   private final PruningTrigger pruningTrigger;
   private final WatermarkBackoff watermarkBackoff = new WatermarkBackoff();
-  private long resolvedEpoch;
+  private long epoch;
+
+  /** When {@link #resolveAllReservations} last ran. */
+  private long takeoverNanos;
+
   private long round;
   private long suspendedRoundCount;
   private long lastRoundNanos;
@@ -111,6 +125,7 @@ final class Resolver {
       ExecutionChain chain,
       SubmitService submitService,
       GroupLinks links,
+      ResultSubscriber subscriber,
       CertificateVerifier verifier,
       ForkDetector forkDetector,
       GroupDiskSpace diskSpace) {
@@ -120,9 +135,11 @@ final class Resolver {
     this.chain = chain;
     this.submitService = submitService;
     this.links = links;
+    this.subscriber = subscriber;
     this.verifier = verifier;
     this.forkDetector = forkDetector;
     this.lastRoundNanos = environment.scheduler().getMonotonicNanos();
+    this.takeoverNanos = lastRoundNanos;
     this.timeReporter = new TimeReporter(self.index(), submitService, lastRoundNanos);
     this.pruningTrigger = new PruningTrigger(environment.config(), diskSpace);
   }
@@ -142,7 +159,6 @@ final class Resolver {
     }
     lastRoundNanos = nowNanos;
     round++;
-    windowsByGroup.values().forEach(window -> window.startRound(round));
     timeReporter.reportTimeIfDue(
         chain.getEngine(), nowNanos, environment.scheduler().getWallClockMillis());
     if (pruningTrigger.pollBlockRequest(chain.getEngine(), nowNanos)) {
@@ -153,7 +169,7 @@ final class Resolver {
       submitService.submitOwnRequests(List.of(MIGRATE_DECISIONS));
     }
     // Only a block restarts the group clock, and with it the ages of the reservations.
-    if (round % ROUNDS_PER_REPLICA == 0
+    if (round % CLOCK_CHECK_ROUNDS == 0
         && chain.getEngine().isClockStalled(environment.scheduler().getWallClockMillis())) {
       submitService.submitOwnRequests(List.of(ADVANCE_CLOCK));
     }
@@ -168,92 +184,123 @@ final class Resolver {
     if (submitService.hasPendingBatches() && !consensus.getStallCause().isEmpty()) {
       return;
     }
-    // The minimum age of the first honest follower bounds how long a leader can ignore a verdict.
-    long minimumAgeMs = LEADER_AGE_MS + FOLLOWER_DELAY_MS * getLeaderDistance();
-    // While this group has not ordered an answer, more answers would only lengthen its queue.
-    boolean hasPendingAnswer =
-        windowsByGroup.values().stream().anyMatch(ResolveWindow::hasPendingAnswer);
-    collectRequests(minimumAgeMs)
-        .forEach(
-            (group, requests) -> {
-              if (hasPendingAnswer || !getWindow(group).isBatchDue(round, getLeaderDistance())) {
-                requests.removeIf(Request::hasResolve);
-              }
-              if (!requests.isEmpty()) {
-                sendRequests(group, requests, 0);
-              }
-            });
+    if (round % (consensus.isLeader() ? LEADER_WATERMARK_ROUNDS : FOLLOWER_WATERMARK_ROUNDS) == 0) {
+      watermarkBackoff
+          .takeDueGroups(chain.getEngine().listAwaitedWatermarks(), nowNanos)
+          .forEach(this::requestWatermark);
+    }
+    resolveReservations(_ -> true, /* isTakeover= */ false);
   }
 
   /**
-   * As a new leader, asks for every vote and verdict, since other groups send them to its
-   * predecessor. It asks as the epoch begins, so that the answers arrive during the first block,
-   * and again after that block, for the reservations of the blocks that it carries over.
+   * As a new leader, asks for every vote and verdict that goes to a predecessor. It asks as the
+   * epoch begins, so that the answers arrive during the first block, and again after that block,
+   * for the reservations of the blocks that it carries over.
    */
   void resolveAllReservations() {
-    if (!consensus.isLeader() || !consensus.isActive()) {
-      return;
+    if (consensus.isLeader() && consensus.isActive()) {
+      takeoverNanos = environment.scheduler().getMonotonicNanos();
+      resolveReservations(_ -> true, /* isTakeover= */ true);
     }
-    if (resolvedEpoch != consensus.getEpoch()) {
-      resolvedEpoch = consensus.getEpoch();
-      selectLeaders();
+  }
+
+  /** Sends the batch that awaits the handshake with {@code replica}. */
+  void onConnected(Principal replica) {
+    Target target = targets.get(replica.group());
+    if (target != null
+        && target.window.isAwaitingHandshake()
+        && target.window.getReplicaIndex() == replica.index()
+        && consensus.isActive()) {
+      resolveReservations(group -> group == replica.group(), /* isTakeover= */ false);
     }
-    int subscriptionMs = (int) environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS);
-    collectRequests(0).forEach((group, requests) -> sendRequests(group, requests, subscriptionMs));
   }
 
   void onSubmitReply(Connection connection, SubmitReply reply) {
-    Remote remote = remotes.get(connection.getPeer());
+    Principal replica = connection.getPeer();
+    int awaitedCount = awaitedReplyCounts.getOrDefault(replica, 0);
     // One reply is accepted for each batch sent, which bounds what a liar can make this group
     // order.
-    if (remote == null
-        || remote.awaitedReplyCount == 0
-        || reply.getResultsCount() > Limits.MAX_REQUESTS_PER_BATCH) {
+    if (awaitedCount == 0 || reply.getResultsCount() > Limits.MAX_REQUESTS_PER_BATCH) {
       return;
     }
-    ResolveWindow window = getWindow(connection.getPeer().group());
-    if (reply.hasRefusal()) {
-      window.recordRefusal(reply.getBatchDigest());
-      return;
-    }
-    remote.awaitedReplyCount--;
+    long nowNanos = environment.scheduler().getMonotonicNanos();
+    Target target = targets.get(replica.group());
     try {
-      List<Request> requests = convertResults(connection, reply, remote);
-      window.recordReply(
-          reply.getBatchDigest(),
-          requests.isEmpty() ? null : submitService.submitOwnRequests(limitBatch(requests)));
+      if (!reply.hasRefusal()) {
+        awaitedReplyCounts.put(replica, awaitedCount - 1);
+        orderResults(replica.group(), reply);
+      }
+      if (target != null) {
+        target.window.recordReply(reply.getBatchDigest(), nowNanos);
+      }
     } catch (InvalidCertificateException _) {
-      remote.awaitedReplyCount = 0;
-      Selection selection = selections.get(connection.getPeer().group());
-      if (selection != null && selection.replica.equals(connection.getPeer())) {
-        selection.usedRoundCount = ROUNDS_PER_REPLICA;
+      awaitedReplyCounts.remove(replica);
+      if (target != null && target.window.getReplicaIndex() == replica.index()) {
+        target.window.skipReplica(nowNanos);
       }
     }
   }
 
-  /** Asks the leaders that the reservations name, which saves a follower's forwarding. */
-  private void selectLeaders() {
-    Map<Integer, Long> epochsByGroup = new TreeMap<>();
-    for (StateMachine.Reservation reservation : listReservations(0)) {
-      for (GroupFence fence : reservation.attempt().attempt().getFencesList()) {
-        epochsByGroup.merge(fence.getGroup(), fence.getEpoch(), Math::max);
-      }
+  /** {@code isTakeover} lets new requests follow an outstanding batch. */
+  private void resolveReservations(IntPredicate isGroupIncluded, boolean isTakeover) {
+    long nowNanos = environment.scheduler().getMonotonicNanos();
+    if (epoch != consensus.getEpoch()) {
+      epoch = consensus.getEpoch();
+      targets.clear();
     }
-    selections.clear();
-    epochsByGroup.forEach(
-        (group, epoch) -> {
-          Principal leader = Principal.ofReplica(group, Quorums.getLeaderIndex(epoch));
-          if (links.isConnected(leader)) {
-            selections.put(group, new Selection(leader));
+    Map<Integer, List<Reservation>> overdueByGroup = listOverdueReservations(nowNanos);
+    targets
+        .values()
+        .removeIf(target -> nowNanos - target.window.getLastBatchNanos() > IDLE_TIMEOUT_NANOS);
+    targets.keySet().forEach(group -> overdueByGroup.putIfAbsent(group, List.of()));
+    overdueByGroup.forEach(
+        (group, overdue) -> {
+          if (!isGroupIncluded.test(group)) {
+            return;
+          }
+          Target target = getTarget(group, overdue, nowNanos);
+          target.window.update(overdue, nowNanos);
+          // While this group has not ordered an answer, the next would only lengthen its queue.
+          if (isTakeover
+              || !(target.window.isAwaitingReply()
+                  || submitService.isBatchPending(target.answerDigest))) {
+            sendResolves(group, target.window, overdue, nowNanos);
           }
         });
   }
 
-  private List<StateMachine.Reservation> listReservations(long minimumAgeMs) {
-    return chain
-        .getEngine()
-        .listReservations(
-            environment.scheduler().getWallClockMillis(), minimumAgeMs, Integer.MAX_VALUE);
+  /** The minimum age of the first honest follower bounds how long a leader can ignore a verdict. */
+  private Map<Integer, List<Reservation>> listOverdueReservations(long nowNanos) {
+    int distance = getLeaderDistance();
+    long minimumAgeMs =
+        distance <= Quorums.MAX_FAULTY
+            ? LEADER_AGE_MS + FOLLOWER_DELAY_MS * distance
+            : LATE_FOLLOWER_DELAY_MS * distance;
+    boolean isNewLeader =
+        distance == 0 && TimeUnit.NANOSECONDS.toMillis(nowNanos - takeoverNanos) < minimumAgeMs;
+    Map<Integer, List<Reservation>> overdueByGroup = new TreeMap<>();
+    long wallClockMs = environment.scheduler().getWallClockMillis();
+    for (Reservation reservation :
+        chain
+            .getEngine()
+            .listReservations(wallClockMs, isNewLeader ? 0 : minimumAgeMs, Integer.MAX_VALUE)) {
+      if (reservation.ageMs() >= minimumAgeMs || namesEarlierEpoch(reservation.attempt())) {
+        for (int group : reservation.awaitedGroups()) {
+          overdueByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(reservation);
+        }
+      }
+    }
+    return overdueByGroup;
+  }
+
+  /** Returns whether other groups send their results for {@code attempt} to an earlier leader. */
+  private boolean namesEarlierEpoch(ParsedAttempt attempt) {
+    return getFenceEpoch(attempt, self.group()) < consensus.getEpoch();
+  }
+
+  private static long getFenceEpoch(ParsedAttempt attempt, int group) {
+    GroupFence fence = attempt.findFence(group);
+    return fence == null ? 0 : fence.getEpoch();
   }
 
   /**
@@ -264,139 +311,113 @@ final class Resolver {
         self.index() - Quorums.getLeaderIndex(consensus.getEpoch()), Quorums.GROUP_SIZE);
   }
 
-  private Map<Integer, List<Request>> collectRequests(long minimumAgeMs) {
-    StateMachine engine = chain.getEngine();
-    Map<Integer, List<Request>> requests = new TreeMap<>();
-    if (round % (consensus.isLeader() ? LEADER_WATERMARK_ROUNDS : FOLLOWER_WATERMARK_ROUNDS) == 0) {
-      Request request =
-          Request.newBuilder()
-              .setGetWatermark(WatermarkRequest.newBuilder().setHomeGroup(self.group()))
-              .build();
-      watermarkBackoff
-          .takeDueGroups(
-              engine.listAwaitedWatermarks(), environment.scheduler().getMonotonicNanos())
-          .forEach(group -> requests.computeIfAbsent(group, _ -> new ArrayList<>()).add(request));
+  /**
+   * A leader starts with each leader of {@code group}, which needs no handshake and no forwarding.
+   * A follower starts with a random follower, so that a hot group's replicas share the handshakes.
+   */
+  private Target getTarget(int group, List<Reservation> overdue, long nowNanos) {
+    long groupEpoch = links.getKnownEpoch(group);
+    for (Reservation reservation : overdue) {
+      groupEpoch = Math.max(groupEpoch, getFenceEpoch(reservation.attempt(), group));
     }
-    for (StateMachine.Reservation reservation : listReservations(minimumAgeMs)) {
-      Request request =
-          Request.newBuilder()
-              .setResolve(ResolveRequest.newBuilder().setAttempt(reservation.attempt().bytes()))
-              .build();
-      reservation
-          .awaitedGroups()
-          .forEach(group -> requests.computeIfAbsent(group, _ -> new ArrayList<>()).add(request));
+    int distance = getLeaderDistance();
+    Target target = targets.get(group);
+    if (target == null || (distance == 0 && groupEpoch > target.epoch)) {
+      int offset = distance == 0 ? 0 : environment.random().nextInt(1, Quorums.GROUP_SIZE);
+      int index = (Quorums.getLeaderIndex(groupEpoch) + offset) % Quorums.GROUP_SIZE;
+      target =
+          new Target(
+              groupEpoch, new ResolveWindow(distance, index, environment.random(), nowNanos));
+      targets.put(group, target);
     }
-    return requests;
+    return target;
   }
 
-  /** A valid reply may be a replay, so the replica asked changes for as long as requests remain. */
-  private void sendRequests(int group, List<Request> requests, int subscriptionMs) {
-    Selection selection = selections.get(group);
-    if (selection == null
-        || selection.usedRoundCount >= ROUNDS_PER_REPLICA
-        || canSkipSilentReplica(group, selection)) {
-      selection = new Selection(selectReplica(group, selection));
-      selections.put(group, selection);
-    }
-    selection.usedRoundCount++;
-    Connection connection = links.getConnection(selection.replica);
-    if (!connection.isConnected()) {
+  private void sendResolves(
+      int group, ResolveWindow window, List<Reservation> overdue, long nowNanos) {
+    List<Reservation> due = window.startBatch(overdue, nowNanos);
+    Principal replica = Principal.ofReplica(group, window.getReplicaIndex());
+    if (due.isEmpty() || !links.getConnection(replica).isConnected()) {
       return;
     }
-    // Beside a watermark request, premature Resolve requests would be ordered too.
-    Map<Boolean, List<Request>> requestsByKind =
-        requests.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    Request::hasResolve, Collectors.toCollection(ArrayList::new)));
-    List<Request> watermarks = Objects.requireNonNull(requestsByKind.get(false));
-    List<Request> resolves = Objects.requireNonNull(requestsByKind.get(true));
-    if (!watermarks.isEmpty()) {
-      sendBatch(connection, watermarks, subscriptionMs);
-    }
-    if (!resolves.isEmpty()) {
-      ResolveWindow window = getWindow(group);
-      selection.firstResolveRound = Math.min(selection.firstResolveRound, round);
-      // A new leader knows that results are lost.
-      int maxCount =
-          subscriptionMs != 0
-              ? Integer.MAX_VALUE
-              : window.takeRequestLimit(round, getLeaderDistance());
-      window.recordBatch(
-          sendBatch(connection, sampleBatch(resolves, maxCount), subscriptionMs), round);
-    }
+    List<Request> requests =
+        limitBatch(due.stream().map(next -> createResolve(next.attempt())).toList());
+    List<Reservation> sent = due.subList(0, requests.size());
+    // A result that does not exist yet would go to the earlier leader too.
+    boolean needsSubscription =
+        consensus.isLeader()
+            && sent.stream()
+                .map(Reservation::attempt)
+                .anyMatch(next -> namesEarlierEpoch(next) && window.findAttempt(next.id()) == null);
+    int subscriptionMs =
+        needsSubscription ? (int) environment.config().getSetting(Setting.ATTEMPT_LIFETIME_MS) : 0;
+    window.recordBatch(sendBatch(replica, requests, subscriptionMs), sent, nowNanos);
   }
 
-  /**
-   * Each further batch to a silent replica would double the backoff. Its group may also be
-   * overloaded, so the skip opens no connection.
-   */
-  private boolean canSkipSilentReplica(int group, Selection selection) {
-    return round - ROUNDS_PER_REPLICA >= selection.firstResolveRound
-        && !getWindow(group).isAnswered()
-        && links.isConnected(selectReplica(group, selection));
+  private static Request createResolve(ParsedAttempt attempt) {
+    return Request.newBuilder()
+        .setResolve(ResolveRequest.newBuilder().setAttempt(attempt.bytes()))
+        .build();
   }
 
-  private ResolveWindow getWindow(int group) {
-    return windowsByGroup.computeIfAbsent(
-        group, _ -> new ResolveWindow(submitService::isBatchPending));
+  /** A valid reply may be a replay, so the replica asked keeps changing. */
+  private void requestWatermark(int group) {
+    int requestCount = watermarkRequestCounts.merge(group, 1, Integer::sum) - 1;
+    int index =
+        Math.floorMod(
+            Quorums.getLeaderIndex(links.getKnownEpoch(group))
+                + getLeaderDistance()
+                + requestCount / WATERMARK_REQUESTS_PER_REPLICA,
+            Quorums.GROUP_SIZE);
+    Request request =
+        Request.newBuilder()
+            .setGetWatermark(WatermarkRequest.newBuilder().setHomeGroup(self.group()))
+            .build();
+    sendBatch(Principal.ofReplica(group, index), List.of(request), 0);
   }
 
   /** Returns the batch's digest. */
-  private ByteString sendBatch(Connection connection, List<Request> requests, int subscriptionMs) {
-    Principal replica = connection.getPeer();
+  private ByteString sendBatch(Principal replica, List<Request> requests, int subscriptionMs) {
     Batches.Signed signed =
         Batches.signBatch(
             environment.keyring(), replica.group(), requests, environment.random().nextLong());
-    Remote remote = remotes.computeIfAbsent(replica, _ -> new Remote());
-    remote.isAfterLeaderChange = subscriptionMs != 0;
-    remote.awaitedReplyCount = Math.min(remote.awaitedReplyCount + 1, MAX_AWAITED_REPLIES);
+    awaitedReplyCounts.merge(replica, 1, (count, _) -> Math.min(count + 1, MAX_AWAITED_REPLIES));
     Submit.Builder submit =
         Submit.newBuilder().setBatch(signed.batch()).setVerdictSubscriptionMs(subscriptionMs);
-    connection.send(Frame.newBuilder().setSubmit(submit).build());
+    links.sendFrame(replica, Frame.newBuilder().setSubmit(submit).build());
     return signed.digest();
   }
 
-  /**
-   * Returns the replica after {@code previous}, or at first a random one, connected if possible.
-   */
-  private Principal selectReplica(int group, @Nullable Selection previous) {
-    if (previous != null) {
-      return Principal.ofReplica(group, (previous.replica.index() + 1) % Quorums.GROUP_SIZE);
+  /** Verifies and orders the results that are still awaited. Others cost no signature check. */
+  private void orderResults(int group, SubmitReply reply) throws InvalidCertificateException {
+    List<IncludedResult> awaited =
+        reply.getResultsList().stream()
+            .filter(included -> isAwaited(group, ResultSubscriber.parseResult(included)))
+            .toList();
+    if (awaited.isEmpty()) {
+      return;
     }
-    int firstIndex = environment.random().nextInt(Quorums.GROUP_SIZE);
-    return IntStream.range(firstIndex, firstIndex + Quorums.GROUP_SIZE)
-        .mapToObj(index -> Principal.ofReplica(group, index % Quorums.GROUP_SIZE))
-        .filter(links::isConnected)
-        .findFirst()
-        .orElse(Principal.ofReplica(group, firstIndex));
-  }
-
-  private List<Request> convertResults(Connection connection, SubmitReply reply, Remote remote)
-      throws InvalidCertificateException {
     Receipt receipt = verifier.verifyProof(reply.getProof());
     forkDetector.observeProof(reply.getProof(), receipt);
     List<Request> requests = new ArrayList<>();
     CertifiedResults.Builder results = CertifiedResults.newBuilder().setProof(reply.getProof());
-    boolean isResultWithheld = false;
+    ByteString withheldAttemptId = null;
     int byteCount = 0;
-    for (IncludedResult included : reply.getResultsList()) {
+    for (IncludedResult included : awaited) {
       if (!ResultReceiver.hasRoom(
           results.getVerdictsCount() + results.getVotesCount(), byteCount)) {
         break;
       }
       Result result = verifier.verifyResult(reply.getProof(), receipt, included);
       Certificate certificate = CertificateVerifier.createCertificate(included, reply.getProof());
-      if (result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET) {
-        isResultWithheld |= result.getVerdict().hasOutcome();
+      if (result.hasVerdict()) {
         forkDetector.observeOutcome(certificate, result.getVerdict());
         results.addVerdicts(included);
         byteCount += included.getSerializedSize();
       } else if (result.hasVote()) {
-        isResultWithheld |= !result.getVote().hasDeclined();
         results.addVotes(included);
         byteCount += included.getSerializedSize();
-      } else if (result.hasWatermark() && requests.isEmpty()) {
+      } else if (requests.isEmpty()) {
         watermarkBackoff.recordWatermark(
             receipt.getGroup(),
             result.getWatermark().getSettledBeforeDate(),
@@ -407,35 +428,49 @@ final class Resolver {
                 .setReportWatermark(WatermarkReport.newBuilder().setWatermark(certificate))
                 .build());
       }
-    }
-    // Unlike an expiry, an outcome or a vote should have arrived unasked. In a slow group it
-    // probably has, and a subscription would multiply the proofs that are queued.
-    if (isResultWithheld
-        && getWindow(connection.getPeer().group()).wasPrompt()
-        && !remote.isAfterLeaderChange
-        && getLeaderDistance() <= Quorums.MAX_FAULTY) {
-      connection.send(
-          Frame.newBuilder()
-              .setSubmit(
-                  Submit.newBuilder().setVerdictSubscriptionMs(ResultForwarder.MAX_SUBSCRIPTION_MS))
-              .build());
+      if (withheldAttemptId == null && isOwed(group, receipt, result)) {
+        withheldAttemptId = ResultSubscriber.getAttemptId(result);
+      }
     }
     if (byteCount > 0) {
       requests.add(Request.newBuilder().setCertifiedResults(results).build());
     }
-    return forkDetector.isForked(receipt.getGroup()) ? List.of() : requests;
+    if (forkDetector.isForked(receipt.getGroup())) {
+      return;
+    }
+    ByteString ownDigest = submitService.submitOwnRequests(limitBatch(requests));
+    Target target = targets.get(group);
+    if (target != null) {
+      target.answerDigest = ownDigest;
+    }
+    if (withheldAttemptId != null && getLeaderDistance() <= Quorums.MAX_FAULTY) {
+      subscriber.recordFetchedResult(group, withheldAttemptId, ownDigest);
+    }
+  }
+
+  private boolean isAwaited(int group, Result result) {
+    if (result.hasVote() || result.getVerdict().getStateCase() != Verdict.StateCase.STATE_NOT_SET) {
+      ParsedAttempt attempt = findAttempt(group, result);
+      return attempt != null && chain.getEngine().isAwaitingResult(attempt, group);
+    }
+    return result.hasWatermark();
   }
 
   /**
-   * Returns all requests, or a random sample of up to {@code maxCount} that fits in one batch. The
-   * oldest may stay unanswered indefinitely, and a cursor could fall in step with the rotation, and
-   * always reach a liar.
+   * Returns whether {@code result} should have arrived unasked: no request has caused it, and
+   * neither group has changed its leader.
    */
-  private List<Request> sampleBatch(List<Request> requests, int maxCount) {
-    if (Math.min(limitBatch(requests).size(), maxCount) < requests.size()) {
-      Collections.shuffle(requests, environment.random());
-    }
-    return limitBatch(requests.subList(0, Math.min(maxCount, requests.size())));
+  private boolean isOwed(int group, Receipt receipt, Result result) {
+    ParsedAttempt attempt = findAttempt(group, result);
+    return (result.hasVote() ? !result.getVote().hasDeclined() : result.getVerdict().hasOutcome())
+        && attempt != null
+        && !namesEarlierEpoch(attempt)
+        && getFenceEpoch(attempt, group) == receipt.getEpoch();
+  }
+
+  private @Nullable ParsedAttempt findAttempt(int group, Result result) {
+    Target target = targets.get(group);
+    return target == null ? null : target.window.findAttempt(ResultSubscriber.getAttemptId(result));
   }
 
   /** Returns the leading requests that fit in one batch. */

@@ -22,9 +22,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 final class ResolveBackoffScenarioTest {
   @Test
-  @ExpectedToFail(
-      value = "A follower asks every 10 s or more, and each replica 4 times",
-      withExceptions = AssertionError.class)
   void releasesAnotherReservationWithinFiveSeconds() {
     for (int index = 0; index < Quorums.GROUP_SIZE; index++) {
       assertThat(countReservationsAfterFiveSeconds(index)).isOne();
