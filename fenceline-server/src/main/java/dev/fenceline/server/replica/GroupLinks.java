@@ -1,21 +1,21 @@
 package dev.fenceline.server.replica;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.HashMap;
-import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.CertifiedResults;
 import dev.fenceline.protocol.wire.Frame;
+import dev.fenceline.protocol.wire.Receipt;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -135,8 +135,8 @@ final class GroupLinks {
 
   /**
    * Like {@link #sendFrame}, but it uses the connection that {@code replica} has dialed if that
-   * saves a handshake. With two connections, both replicas use the lower group's, so that their data
-   * packets carry the TCP acknowledgements.
+   * saves a handshake. With two connections, both replicas use the lower group's, so that their
+   * data packets carry the TCP acknowledgements.
    */
   void sendResults(Principal replica, Frame frame) {
     Connection inbound =

@@ -1,16 +1,13 @@
 package dev.fenceline.server.replica;
 
-import java.util.function.IntPredicate;
-import java.util.concurrent.TimeUnit;
-import dev.fenceline.engine.StateMachine.Reservation;
-import dev.fenceline.protocol.batch.ParsedAttempt;
 import com.google.protobuf.ByteString;
 import dev.fenceline.consensus.Consensus;
-import dev.fenceline.engine.StateMachine;
+import dev.fenceline.engine.StateMachine.Reservation;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.batch.Batches;
+import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.Setting;
@@ -34,14 +31,12 @@ import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WatermarkReport;
 import dev.fenceline.protocol.wire.WatermarkRequest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
