@@ -52,10 +52,11 @@ def read_thread_times() -> dict[str, int]:
     return totals_ms
 
 
-def count_tcp_segments() -> int:
-    lines = Path("/proc/net/snmp").read_text().splitlines()
-    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
-    return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
+def read_packet_counts() -> dict[str, int]:
+    """Returns the packets that each interface has received and sent."""
+    lines = (line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    counts = {name.strip(): int(text.split()[1]) + int(text.split()[9]) for name, text in lines}
+    return {name: count for name, count in counts.items() if name != "lo" and count > 0}
 
 
 def read_sample(replicas: list[dict[str, Any]]) -> dict[str, Any]:
@@ -64,7 +65,7 @@ def read_sample(replicas: list[dict[str, Any]]) -> dict[str, Any]:
     return {
         "ticks": {"total": sum(ticks), "idle": ticks[3], "disk_wait": ticks[4], "stolen": ticks[7]},
         "threads_ms": read_thread_times(),
-        "tcp_segments": count_tcp_segments(),
+        "packets": read_packet_counts(),
         "available_mib": int(memory_words[memory_words.index("MemAvailable:") + 1]) >> 10,
         "replicas": {format_name(replica): read_metrics(replica) for replica in replicas},
     }

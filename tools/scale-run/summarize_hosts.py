@@ -29,7 +29,7 @@ def subtract_counters(first: Row, last: Row) -> Row:
 
 
 def compute_usage(first: Event, last: Event) -> Row:
-    """Returns percentages of the host's CPU time, and its TCP segments per second."""
+    """Returns percentages of the host's CPU time, and the packets per second of each interface."""
     ticks = subtract_counters(first["ticks"], last["ticks"])
     total_ms = ticks.pop("total") * 1000 / os.sysconf("SC_CLK_TCK")
     threads_ms = defaultdict(float, subtract_counters(first["threads_ms"], last["threads_ms"]))
@@ -37,10 +37,11 @@ def compute_usage(first: Event, last: Event) -> Row:
     total_ticks = last["ticks"]["total"] - first["ticks"]["total"]
     usage |= {name: 100 * count / total_ticks for name, count in ticks.items()}
     seconds = last["seconds"] - first["seconds"]
+    packet_counts = subtract_counters(first["packets"], last["packets"])
     return usage | {
         "outside_jvm": 100 - sum(usage.values()),
         "event_loops_runnable": 100 * threads_ms["event_loops_runnable"] / total_ms,
-        "tcp_segments_per_second": (last["tcp_segments"] - first["tcp_segments"]) / seconds,
+        **{f"{name}_packets": count / seconds for name, count in packet_counts.items()},
     }
 
 
@@ -68,7 +69,9 @@ def format_quantiles(values: list[float]) -> str:
 
 
 def format_means(rows: list[Row]) -> str:
-    return " ".join(f"{key}={statistics.mean(row[key] for row in rows):.1f}" for key in rows[0])
+    return " ".join(
+        f"{key}={statistics.mean(row.get(key, 0) for row in rows):.1f}" for key in rows[0]
+    )
 
 
 def print_usage(cluster: dict[str, Any], samples: dict[str, list[Event]]) -> None:
