@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -35,8 +34,7 @@ final class HotBerthLoad {
 
   final SimulatedCluster cluster;
 
-  /** Gets each decision with its commit latency, or with null if it is refused or unknown. */
-  BiConsumer<PlannedDecision, Duration> listener = (_, _) -> {};
+  private int failureCount;
 
   HotBerthLoad(int terminalCount, long seed) {
     var network = new NetworkProfile(700_000, 200_000, 1, 30_000_000_000L, 1 << 16);
@@ -53,11 +51,16 @@ final class HotBerthLoad {
     cluster.runFor(Duration.ofSeconds(1));
   }
 
-  /** Schedules {@code portRate} ordinary decisions and {@code hotBranchRate} bids a second. */
-  void scheduleDecisions(int portRate, int hotBranchRate, int seconds) {
+  /** Returns the number of decisions that were refused, or have no certificate. */
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  /** Schedules {@code hotBranchRate} bids a second. */
+  void scheduleDecisions(int hotBranchRate, int seconds) {
     var profile =
         new ProfileOptions(
-            portRate,
+            0,
             seconds,
             1,
             RateSchedule.STEADY,
@@ -80,28 +83,22 @@ final class HotBerthLoad {
     try {
       Decision decision =
           client.launch(client.createDecisionId(plan.home(), plan.name()), plan.branches());
-      cluster.getQueue().schedule(plan.thinkNanos(), () -> commitDecision(plan, decision));
+      cluster.getQueue().schedule(plan.thinkNanos(), () -> commitDecision(decision));
     } catch (FencelineException refusal) {
       if (refusal.getCode() != FencelineException.Code.RESOURCE_EXHAUSTED) {
         throw refusal;
       }
-      listener.accept(plan, null);
+      failureCount++;
     }
   }
 
-  private void commitDecision(PlannedDecision plan, Decision decision) {
-    long startNanos = cluster.getQueue().getNowNanos();
+  private void commitDecision(Decision decision) {
     var _ =
         decision
             .commit(
                 decision.getBranchIds(), ClientOptions.DEFAULTS.timeout(), CertificateFormat.VOTES)
             .whenComplete(
-                (outcome, _) ->
-                    listener.accept(
-                        plan,
-                        outcome instanceof Outcome.Certified
-                            ? Duration.ofNanos(cluster.getQueue().getNowNanos() - startNanos)
-                            : null));
+                (outcome, _) -> failureCount += outcome instanceof Outcome.Certified ? 0 : 1);
   }
 
   private static ClusterConfig divideTerminals(ClusterConfig config) {
