@@ -1,15 +1,16 @@
 package dev.fenceline.consensus;
 
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Spaces a busy leader's blocks, because every replica and client pays for each block in signature
  * checks, messages and syncs. The interval is fixed, so that a faster host or a cheaper block saves
- * CPU time. Only distance and saturation extend it. An idle group does not wait, and neither does
- * one whose requests arrive one at a time. See journal/block-cost.md.
+ * CPU time. Only distance, saturation and {@link CpuContention} extend it. An idle group does not
+ * wait, and neither does one whose requests arrive one at a time. See journal/block-cost.md.
  */
 final class BlockPacer {
-  /** Urgent requests multiply the block rate by at most this factor. */
+  /** Urgent requests multiply the block rate at the base interval by at most this factor. */
   private static final int URGENT_RATE_FACTOR = 3;
 
   /** A commit takes two round trips, so the leader's window of 8 blocks has room for this many. */
@@ -22,6 +23,7 @@ final class BlockPacer {
   private static final int SEQUENTIAL_BLOCK_COUNT = 8;
 
   private final long baseIntervalNanos;
+  private final IntSupplier multiple;
   private final LongSupplier roundTripNanos;
 
   /** The mean time from a proposal to its commit proof, less the two round trips. */
@@ -33,7 +35,9 @@ final class BlockPacer {
   private long sampleStartNanos;
   private int remainingPacedBlockCount;
 
-  BlockPacer(long baseIntervalNanos, LongSupplier roundTripNanos, long nowNanos) {
+  BlockPacer(
+      long baseIntervalNanos, IntSupplier multiple, LongSupplier roundTripNanos, long nowNanos) {
+    this.multiple = multiple;
     this.baseIntervalNanos = baseIntervalNanos;
     this.roundTripNanos = roundTripNanos;
     nextBlockNanos = nowNanos;
@@ -43,7 +47,7 @@ final class BlockPacer {
   long getIntervalNanos() {
     return remainingPacedBlockCount == 0
         ? 0
-        : Math.max(baseIntervalNanos, getUrgentIntervalNanos());
+        : Math.max(multiple.getAsInt() * baseIntervalNanos, getUrgentIntervalNanos());
   }
 
   long getDelayNanos(long nowNanos, boolean isUrgent) {
@@ -104,7 +108,9 @@ final class BlockPacer {
     long distanceNanos =
         baseIntervalNanos == 0 ? 0 : roundTripNanos.getAsLong() / MAX_BLOCKS_PER_ROUND_TRIP;
     long saturationNanos = EXTENSION_FACTOR * (processingNanos - baseIntervalNanos);
+    long contentionNanos = (multiple.getAsInt() - 1) * baseIntervalNanos;
     return Math.max(
-        baseIntervalNanos / URGENT_RATE_FACTOR, Math.max(distanceNanos, saturationNanos));
+        contentionNanos + baseIntervalNanos / URGENT_RATE_FACTOR,
+        Math.max(distanceNanos, saturationNanos));
   }
 }

@@ -17,7 +17,14 @@ final class Candidacy {
   /** After a requested handover, the leadership does not return for this time. */
   private static final long HANDOVER_DECLINE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** A host is starved from this share of stolen time, until it has fallen to half. */
+  private static final int STARVED_STOLEN_PERCENT = 20;
+
+  /** A peer is a better leader if its share is lower by this factor. */
+  private static final int BETTER_HOST_FACTOR = 3;
+
   private final NodeContext context;
+  private boolean isHostStarved;
   private long lastFastLinkNanos;
   private long declineEndNanos;
 
@@ -30,6 +37,9 @@ final class Candidacy {
   }
 
   void onTick() {
+    isHostStarved =
+        context.getStolenPercent() >= STARVED_STOLEN_PERCENT / (isHostStarved ? 2 : 1)
+            && (isHostStarved || context.peers.stream().anyMatch(this::hasBetterHost));
     if (!isLinkSlow()) {
       lastFastLinkNanos = context.timeouts.getActiveNanos();
     }
@@ -47,9 +57,20 @@ final class Candidacy {
     if (nowNanos < declineEndNanos) {
       return "the leader hands over";
     }
+    if (isHostStarved) {
+      return "the hypervisor takes the leader's CPU time";
+    }
     return nowNanos - lastFastLinkNanos > SLOW_LINK_DURATION_NANOS
         ? "the leader's link is slow"
         : null;
+  }
+
+  /** A liar's claim can move the leadership only off a host that is starved by its own measure. */
+  private boolean hasBetterHost(Peer peer) {
+    return context.ranking.isAvailable(peer.index)
+        && context.ranking.countHostReplicas(peer.index)
+            <= context.ranking.countHostReplicas(context.ownIndex)
+        && BETTER_HOST_FACTOR * peer.claimedStolenPercent <= context.getStolenPercent();
   }
 
   /**

@@ -108,6 +108,9 @@ public interface Consensus {
   /** Returns the round trip to the fourth nearest peer, without short-lived queues. */
   long getQuorumRoundTripNanos();
 
+  /** Returns this replica's block interval as leader, as a multiple of the setting. */
+  int getBlockIntervalMultiple();
+
   /**
    * Verifies and applies the proof of the last {@link VoteAuthentication#acceptAuthenticProof} now.
    */

@@ -296,6 +296,11 @@ public final class ConsensusNode implements Consensus {
     return context.timeouts.getSteadyRoundTripNanos();
   }
 
+  @Override
+  public int getBlockIntervalMultiple() {
+    return context.getBlockIntervalMultiple();
+  }
+
   private boolean isRunning() {
     return isStarted && !context.chain.hasDiverged();
   }
@@ -454,6 +459,7 @@ public final class ConsensusNode implements Consensus {
       peer.penaltyTicks = Math.max(0, peer.penaltyTicks - 1);
       peer.claimAgeTicks = Math.min(peer.claimAgeTicks + 1, PENALTY_TICKS);
     }
+    context.contention.onTick();
     context.ranking.onTick();
     context.candidacy.onTick();
     statusExchange.announceCandidacy();

@@ -33,6 +33,7 @@ final class NodeContext {
   final Chain chain;
   final List<Peer> peers = new ArrayList<>();
   final Timeouts timeouts;
+  final CpuContention contention;
   final LeaderRanking ranking;
   final Candidacy candidacy;
 
@@ -59,6 +60,7 @@ final class NodeContext {
 
   private final Runnable step;
   private boolean sealsVotes;
+  private boolean adaptsToContention;
   private boolean isStepScheduled;
 
   NodeContext(
@@ -78,8 +80,8 @@ final class NodeContext {
     this.step = step;
     signatures = new Signatures(environment, state::getEpoch);
     tokenKeys = new TokenKeys(environment);
-    selectVoteForm(config);
-    environment.membership().addListener(this::selectVoteForm);
+    applyProtocolVersion(config);
+    environment.membership().addListener(this::applyProtocolVersion);
     SyncLatency syncLatency = new SyncLatency(scheduler);
     log =
         new ConsensusLog(
@@ -93,11 +95,13 @@ final class NodeContext {
       }
     }
     timeouts = new Timeouts(config, peers, this::listHeardPeers, syncLatency);
+    contention = new CpuContention(scheduler);
     ranking = new LeaderRanking(this);
     candidacy = new Candidacy(this);
   }
 
-  private void selectVoteForm(ClusterConfig latest) {
+  private void applyProtocolVersion(ClusterConfig latest) {
+    adaptsToContention = latest.getProtocolVersion().adaptsToCpuContention();
     sealsVotes =
         latest.getProtocolVersion().hasSealedVotes()
             && latest.getSetting(Setting.DIRECT_CONFIRMATIONS) == 0;
@@ -106,6 +110,15 @@ final class NodeContext {
   /** Returns whether this replica seals its commit votes. As leader it opens others' regardless. */
   boolean sealsVotes() {
     return sealsVotes;
+  }
+
+  int getBlockIntervalMultiple() {
+    return adaptsToContention ? contention.getIntervalMultiple() : 1;
+  }
+
+  /** Returns the share of stolen time that this replica reports and acts on. */
+  int getStolenPercent() {
+    return adaptsToContention ? contention.getStolenPercent() : 0;
   }
 
   long getEpoch() {

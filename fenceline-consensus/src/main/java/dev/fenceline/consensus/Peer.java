@@ -21,6 +21,7 @@ final class Peer {
   long claimedQuorumRoundTripNanos;
   long claimedVotingRoundTripNanos;
   long claimedSyncLatencyNanos;
+  long claimedStolenPercent;
 
   /** Whether its latest status says that it is active and hears this replica. */
   boolean claimsToVote;

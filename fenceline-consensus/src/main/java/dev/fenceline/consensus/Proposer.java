@@ -54,6 +54,7 @@ final class Proposer {
     pacer =
         new BlockPacer(
             context.config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000,
+            context::getBlockIntervalMultiple,
             context.timeouts::getSteadyRoundTripNanos,
             context.getNowNanos());
     proofDelayNanos = context.config.getSetting(Setting.COMMIT_PROOF_DELAY_US) * 1_000;

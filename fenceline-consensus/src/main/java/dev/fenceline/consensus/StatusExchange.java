@@ -68,6 +68,7 @@ final class StatusExchange {
         Math.clamp(status.getVotingRoundTripNanos(), 0, MAX_ROUND_TRIP_NANOS);
     peer.claimedSyncLatencyNanos =
         Math.clamp(status.getSyncLatencyNanos(), 0, MAX_SYNC_LATENCY_NANOS);
+    peer.claimedStolenPercent = Integer.toUnsignedLong(status.getStolenPercent());
     long nowMillis = context.scheduler.getWallClockMillis();
     long toleranceMillis = context.config.getSetting(Setting.CLOCK_TOLERANCE_MS);
     long readDelayMillis = context.timeouts.getMaxReadDelayNanos(link.receivedNanos) / 1_000_000;
@@ -181,6 +182,7 @@ final class StatusExchange {
             .setQuorumRoundTripNanos(context.timeouts.getQuorumRoundTripNanos())
             .setVotingRoundTripNanos(context.timeouts.getVotingRoundTripNanos())
             .setSyncLatencyNanos(context.timeouts.getSyncLatencyNanos())
+            .setStolenPercent(context.getStolenPercent())
             .setIsActive(
                 context.isActive
                     && !context.log.hasOverdueSync()

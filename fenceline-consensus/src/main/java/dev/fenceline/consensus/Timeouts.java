@@ -1,5 +1,6 @@
 package dev.fenceline.consensus;
 
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -70,8 +71,12 @@ final class Timeouts {
     maximumNanos =
         Math.max(baseNanos, config.getSetting(Setting.MAX_LEADER_TIMEOUT_MS) * 1_000_000);
     slowMarginNanos = config.getSetting(Setting.SLOW_LEADER_MARGIN_MS) * 1_000_000;
-    // A commit gets 6 rounds, and its proof may wait for one interval.
-    pacingNanos = config.getSetting(Setting.MAX_BLOCK_INTERVAL_US) * 1_000 / 6;
+    // A commit gets 6 rounds, and its proof may wait for one interval of the greatest length.
+    pacingNanos =
+        config.getSetting(Setting.MAX_BLOCK_INTERVAL_US)
+            * 1_000
+            * Limits.MAX_BLOCK_INTERVAL_MULTIPLE
+            / 6;
     proofDelayNanos =
         (config.getSetting(Setting.COMMIT_PROOF_DELAY_US)
                 + config.getSetting(Setting.COMMIT_PROOF_INTERVAL_US))

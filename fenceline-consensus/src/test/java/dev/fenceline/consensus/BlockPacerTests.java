@@ -9,7 +9,9 @@ final class BlockPacerTests {
   private static final long INTERVAL_NANOS = 16_000_000;
 
   private long roundTripNanos;
-  private final BlockPacer pacer = new BlockPacer(INTERVAL_NANOS, () -> roundTripNanos, 0);
+  private int multiple = 1;
+  private final BlockPacer pacer =
+      new BlockPacer(INTERVAL_NANOS, () -> multiple, () -> roundTripNanos, 0);
   private long nowNanos;
   private long sequence;
 
@@ -43,6 +45,18 @@ final class BlockPacerTests {
       proposeBlock(true);
     }
     assertThat(sequence - firstSequence).isBetween(3000L, 3005L);
+  }
+
+  @Test
+  void limitsUrgentBlocksMoreTightlyOnAContendedHost() {
+    multiple = 3;
+    long endNanos = nowNanos + 700 * INTERVAL_NANOS;
+    long firstSequence = sequence;
+    while (nowNanos < endNanos) {
+      proposeBlock(true);
+    }
+    assertThat(pacer.getIntervalNanos()).isEqualTo(3 * INTERVAL_NANOS);
+    assertThat(sequence - firstSequence).isBetween(300L, 305L);
   }
 
   @Test

@@ -56,5 +56,8 @@ public final class Limits {
   /** The longest freeze of a moving zone. */
   public static final int MAX_ZONE_FREEZE_MS = 10_000;
 
+  /** A leader's block interval is at most this multiple of {@code max_block_interval_us}. */
+  public static final int MAX_BLOCK_INTERVAL_MULTIPLE = 3;
+
   private Limits() {}
 }

@@ -78,6 +78,11 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  /** Whether a leader may lengthen its block interval, and replicas report their stolen time. */
+  public boolean adaptsToCpuContention() {
+    return isAtLeast(V5);
+  }
+
   public boolean hasConsumerFailover() {
     return isAtLeast(V4);
   }

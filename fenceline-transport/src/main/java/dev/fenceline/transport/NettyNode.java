@@ -7,6 +7,7 @@ import dev.fenceline.protocol.config.ConfigException;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.runtime.CpuTimes;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.FramePreparer;
@@ -38,6 +39,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Scheduler} and {@link Network} of one principal, on one epoll thread. That thread
@@ -217,6 +219,11 @@ public final class NettyNode implements Scheduler, Network, AutoCloseable {
   @Override
   public long getMonotonicNanos() {
     return context.loop.getMonotonicNanos();
+  }
+
+  @Override
+  public @Nullable CpuTimes readCpuTimes() {
+    return KernelCounters.readCpuTimes();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.fenceline.protocol.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The clocks and the single thread of one node. Every callback of this package runs on that thread,
  * never inside the call that registered it.
@@ -13,6 +15,11 @@ public interface Scheduler {
   long getMonotonicNanos();
 
   long getWallClockMillis();
+
+  /** Reads the counters of the node's thread and host, or returns null if there are none. */
+  default @Nullable CpuTimes readCpuTimes() {
+    return null;
+  }
 
   Timer schedule(long delayNanos, Runnable task);
 

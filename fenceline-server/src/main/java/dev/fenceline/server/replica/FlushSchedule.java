@@ -14,7 +14,7 @@ final class FlushSchedule {
    */
   private record Announcement(long dueNanos, boolean isRegular) {}
 
-  private final long intervalNanos;
+  private long intervalNanos;
   private final Map<Principal, Announcement> announcements = new HashMap<>();
   private boolean hasQueuedFlush;
   private long firstFlushNanos;
@@ -34,6 +34,10 @@ final class FlushSchedule {
       hasQueuedFlush = true;
       firstFlushNanos = nowNanos;
     }
+  }
+
+  void setIntervalNanos(long nanos) {
+    intervalNanos = nanos;
   }
 
   boolean hasQueuedFlush() {

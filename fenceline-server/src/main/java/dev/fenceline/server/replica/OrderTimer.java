@@ -58,6 +58,10 @@ final class OrderTimer {
                 environment.config().getProtocolVersion().reportsRoundTrips()
                     ? toMicros(consensus.getQuorumRoundTripNanos())
                     : 0)
+            .setBlockIntervalMultiple(
+                environment.config().getProtocolVersion().adaptsToCpuContention()
+                    ? consensus.getBlockIntervalMultiple()
+                    : 0)
             .build();
     observer.onBatchOrdered(times);
     return times;

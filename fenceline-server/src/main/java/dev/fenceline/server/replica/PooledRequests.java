@@ -2,6 +2,7 @@ package dev.fenceline.server.replica;
 
 import dev.fenceline.consensus.Application;
 import dev.fenceline.consensus.RequestSource;
+import dev.fenceline.protocol.config.Setting;
 
 /** Fills the leader's blocks from the request pool. */
 record PooledRequests(ReplicaServices services) implements RequestSource {
@@ -30,7 +31,10 @@ record PooledRequests(ReplicaServices services) implements RequestSource {
             services.configService.getBlockConfig(),
             services.restoreStatus.getRestartEpoch(),
             nowNanos);
-    services.pool.recordBlock(nowNanos);
+    long intervalUs =
+        services.environment.config().getSetting(Setting.MAX_BLOCK_INTERVAL_US)
+            * services.consensus.getBlockIntervalMultiple();
+    services.pool.recordBlock(intervalUs * 1_000, nowNanos);
     services.submitService.endLinger();
 
     return content;

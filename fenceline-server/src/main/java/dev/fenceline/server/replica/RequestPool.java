@@ -87,7 +87,8 @@ final class RequestPool {
     flushes.recordFlush(pending.source, delayNanos, pending.arrivalNanos);
   }
 
-  void recordBlock(long nowNanos) {
+  void recordBlock(long intervalNanos, long nowNanos) {
+    flushes.setIntervalNanos(intervalNanos);
     flushes.recordBlock(nowNanos);
     isBlockFull = hasDueBatches();
   }

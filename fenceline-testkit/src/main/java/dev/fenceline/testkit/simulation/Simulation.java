@@ -83,6 +83,9 @@ public final class Simulation {
     cluster.getTrace().recordEvent(() -> profile + " " + plan);
     workload = new Workload(cluster, new RandomSampler(random.split()), profile);
     faults = new FaultSchedule(cluster, new RandomSampler(random.split()), profile);
+    if (seed % 19 >= 14) {
+      drawCpuCounterRates(new RandomSampler(new SplittableRandom(seed)));
+    }
     if (profile == SwarmProfile.CATCH_UP || sampler.drawPercent(30)) {
       cluster.getNetwork().addFilter(new ReadProber(cluster, new RandomSampler(random.split())));
     }
@@ -101,6 +104,15 @@ public final class Simulation {
                 new RandomSampler(random.split()),
                 cluster.getMonitor().getState()::getChain,
                 name -> executorCounts.merge(name, 1L, Long::sum));
+  }
+
+  /** Gives the replicas different block intervals, and makes some of them decline to lead. */
+  private void drawCpuCounterRates(RandomSampler rateSampler) {
+    for (Node node : cluster.listNodes()) {
+      node.getHost()
+          .setCpuCounterRates(
+              rateSampler.selectOne(0, 15, 40), 20, rateSampler.selectOne(0, 0, 0, 0, 70));
+    }
   }
 
   /** 17 is coprime to the other periods. */

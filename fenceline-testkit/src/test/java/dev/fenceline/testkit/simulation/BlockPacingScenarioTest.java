@@ -7,7 +7,7 @@ import dev.fenceline.client.Decision;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.testkit.workload.DecisionSource;
 import dev.fenceline.testkit.workload.PlannedDecision;
 import dev.fenceline.testkit.workload.ProfileOptions;
@@ -15,28 +15,35 @@ import dev.fenceline.testkit.workload.ProfileWorkload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BlockPacingScenarioTest {
-  private static final long INTERVAL_MS = Setting.MAX_BLOCK_INTERVAL_US.getDefaultValue() / 1000;
-
   private final List<Long> latenciesMs = new ArrayList<>();
   private int choiceCount;
 
-  @Test
-  void makesOneBlockInEachIntervalForTwoBusyCoordinators() {
-    SimulatedCluster cluster = new Scenario(ClusterPlan.createDefault(1)).cluster;
+  @ParameterizedTest
+  @CsvSource({
+    "V5, 0, 75, 91",
+    "V5, 11, 75, 91",
+    "V5, 20, 37, 52",
+    "V5, 90, 25, 36",
+    "V4, 90, 75, 91"
+  })
+  void makesOneBlockInEachIntervalForTwoBusyCoordinators(
+      ProtocolVersion version, int waitPercent, long minBlockCount, long maxBlockCount) {
+    SimulatedCluster cluster =
+        new Scenario(ClusterPlan.createDefault(1).withInitialVersion(version)).cluster;
     cluster.getCoordinator(1).getHost().moveClock(2);
+    cluster.getLeader(0).getHost().setCpuCounterRates(waitPercent, 50, 0);
     scheduleDecisions(cluster, 2000, 4);
     cluster.runFor(Duration.ofSeconds(3));
+
     long firstBlockCount = cluster.getMonitor().getState().getBlockCount();
-
     cluster.runFor(Duration.ofSeconds(1));
-
     assertThat(cluster.getMonitor().getState().getBlockCount() - firstBlockCount)
-        .isBetween(900 / INTERVAL_MS, 1100 / INTERVAL_MS);
+        .isBetween(minBlockCount, maxBlockCount);
   }
 
   @ParameterizedTest

@@ -21,8 +21,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaders that stay below every timeout, at 50 decisions a second. */
 final class SlowLeaderScenarioTest {
@@ -64,9 +64,11 @@ final class SlowLeaderScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsHonestLeaderWhileACoordinatorAnnouncesFlushesThatItOmits(boolean isSentToLeader) {
+  @CsvSource({"false, 0", "true, 0", "false, 90", "true, 90"})
+  void keepsHonestLeaderWhileACoordinatorAnnouncesFlushesThatItOmits(
+      boolean isSentToLeader, int waitPercent) {
     Scenario scenario = new Scenario(ClusterPlan.createDefault(1));
+    scenario.cluster.getLeader(0).getHost().setCpuCounterRates(waitPercent, 50, 0);
     List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
     for (int cycle = 0; cycle < 600; cycle++) {
       submitAbort(scenario, replicas.subList(0, 1), "announcing-" + cycle, 1_000_000);

@@ -135,7 +135,7 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
 
   @Override
   public long computeLingerNanos(long nowNanos) {
-    if (!urgent.isEmpty() || queued.size() >= MAX_LINGERING_LAUNCHES) {
+    if (isUrgent()) {
       return 0;
     }
     long lingerNanos = liveDecisionCount.getAsInt() * Timing.LAUNCH_LINGER_NANOS_PER_DECISION;
@@ -143,6 +143,11 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
       lingerNanos = Math.min(lingerNanos / RELAYED_LINGER_DIVISOR, 2 * Timing.TICK_NANOS);
     }
     return lastFlushNanos + Math.min(lingerNanos, maxLingerNanos) - nowNanos;
+  }
+
+  @Override
+  public boolean isUrgent() {
+    return !urgent.isEmpty() || queued.size() >= MAX_LINGERING_LAUNCHES;
   }
 
   @Override

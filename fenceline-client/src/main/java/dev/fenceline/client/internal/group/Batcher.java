@@ -1,19 +1,23 @@
 package dev.fenceline.client.internal.group;
 
 import dev.fenceline.client.internal.call.Timing;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Flushes the queues of all groups together, in one wake-up. A request waits at one place. A client
- * that is busy flushes once in each block interval, and each flush starts its groups' blocks. Any
- * other client flushes at once, and leaves the batching to the leaders. See journal/block-cost.md.
+ * that is busy flushes once in each block interval, and each flush starts its groups' blocks. A
+ * group with a longer interval gets every second or third flush. Any other client flushes at once,
+ * and leaves the batching to the leaders. See journal/block-cost.md.
  */
 public final class Batcher {
   /** Messages for one group that wait for a flush. */
@@ -30,6 +34,11 @@ public final class Batcher {
       return 0;
     }
 
+    /** Returns whether the messages leave with the next flush, whatever their group's interval. */
+    default boolean isUrgent() {
+      return false;
+    }
+
     void flushMessages();
   }
 
@@ -43,6 +52,7 @@ public final class Batcher {
   private final long intervalNanos;
   private final LongSupplier lagNanos;
   private final Set<Queue> queues = new LinkedHashSet<>();
+  private final Map<Integer, Integer> intervalMultiplesByGroup = new HashMap<>();
   private Scheduler.@Nullable Timer timer;
   private long timerDueNanos;
   private long nextFlushNanos;
@@ -51,6 +61,8 @@ public final class Batcher {
   private long drainNanos;
 
   private boolean isFlushPending;
+  private boolean isBusy;
+  private long lastSlot;
 
   /** {@code lagNanos} grows as the client's thread saturates, and lengthens the interval. */
   Batcher(Scheduler scheduler, long intervalNanos, LongSupplier lagNanos) {
@@ -74,9 +86,40 @@ public final class Batcher {
     return lagNanos.getAsLong() > Timing.SATURATED_LAG_NANOS;
   }
 
-  /** Returns the time before which no further flush starts, or 0 unless the client is busy. */
-  long getNextFlushDelayNanos() {
-    return Math.max(0, nextFlushNanos - scheduler.getMonotonicNanos());
+  /** Takes a leader's block interval. It is unproven, so it is bounded. */
+  void setIntervalMultiple(int group, int multiple) {
+    intervalMultiplesByGroup.put(
+        group, Math.max(1, Math.min(multiple, Limits.MAX_BLOCK_INTERVAL_MULTIPLE)));
+  }
+
+  /** Returns the time until the next flush to {@code group}, or 0 unless the client is busy. */
+  long getNextFlushDelayNanos(int group) {
+    long delayNanos = nextFlushNanos - scheduler.getMonotonicNanos();
+    return delayNanos <= 0
+        ? 0
+        : delayNanos + Math.floorMod(-getSlot(delayNanos), getMultiple(group)) * intervalNanos;
+  }
+
+  private int getMultiple(int group) {
+    return intervalMultiplesByGroup.getOrDefault(group, 1);
+  }
+
+  /** Returns the wall clock after {@code delayNanos}, in intervals, rounded to the nearest. */
+  private long getSlot(long delayNanos) {
+    long wallClockNanos = Timing.toNanos(scheduler.getWallClockMillis()) + delayNanos;
+    return Math.floorDiv(wallClockNanos + intervalNanos / 2, Math.max(1, intervalNanos));
+  }
+
+  /**
+   * Returns whether no multiple of the interval of the queue's group has passed since the last
+   * flush.
+   */
+  private boolean isBeforeGroupSlot(Queue queue, long slot) {
+    int multiple = getMultiple(queue.getGroup());
+    return isBusy
+        && multiple > 1
+        && !queue.isUrgent()
+        && Math.floorDiv(slot, multiple) == Math.floorDiv(lastSlot, multiple);
   }
 
   private void scheduleFlush(Queue queue, long nowNanos) {
@@ -102,8 +145,14 @@ public final class Batcher {
     long nowNanos = scheduler.getMonotonicNanos();
     List<Queue> dueQueues = new ArrayList<>(queues);
     dueQueues.removeIf(queue -> queue.computeLingerNanos(nowNanos) > 0);
+    long slot = getSlot(0);
+    boolean hasHeldQueue = dueQueues.removeIf(queue -> isBeforeGroupSlot(queue, slot));
+    lastSlot = slot;
     dueQueues.sort(FLUSH_ORDER);
     nextFlushNanos = nowNanos + recordFlush(dueQueues, nowNanos);
+    if (hasHeldQueue && nextFlushNanos == nowNanos) {
+      nextFlushNanos += computeAlignedDelayNanos();
+    }
     for (Queue queue : dueQueues) {
       queues.remove(queue);
       queue.flushMessages();
@@ -136,7 +185,7 @@ public final class Batcher {
     long levelNanos =
         Math.max(0, drainNanos - nowNanos) + requestCount * Timing.BUSY_REQUEST_INTERVAL_NANOS;
     drainNanos = nowNanos + Math.min(levelNanos, 2 * Timing.BUSY_BURST_NANOS);
-    boolean isBusy = levelNanos > Timing.BUSY_BURST_NANOS;
+    isBusy = levelNanos > Timing.BUSY_BURST_NANOS;
     return (isBusy ? computeAlignedDelayNanos() : 0)
         + (isSaturated() ? LAG_MULTIPLE * lagNanos.getAsLong() : 0);
   }

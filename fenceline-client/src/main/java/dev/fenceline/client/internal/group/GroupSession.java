@@ -15,6 +15,7 @@ import dev.fenceline.protocol.wire.EpochNotice;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.LaunchReply;
 import dev.fenceline.protocol.wire.RelayReply;
+import dev.fenceline.protocol.wire.SubmitReply;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,7 @@ public final class GroupSession {
   /** By replica index. */
   public final List<ReadBacklog> readBacklogs;
 
+  private final Batcher batcher;
   private final Relay relay;
   private final Membership membership;
   private final BatchAuthenticator authenticator;
@@ -64,6 +66,7 @@ public final class GroupSession {
                 index -> environment.network().getConnection(Principal.ofReplica(group, index)))
             .toList();
     this.group = group;
+    this.batcher = batcher;
     this.admission = admission;
     this.authenticator = authenticator;
     this.forkDetector = authenticator.forkDetector;
@@ -105,7 +108,7 @@ public final class GroupSession {
     }
     switch (frame.getKindCase()) {
       case LAUNCH_REPLY -> onLaunchReply(replicaIndex, frame.getLaunchReply(), false);
-      case SUBMIT_REPLY -> submitter.onReply(replicaIndex, frame.getSubmitReply());
+      case SUBMIT_REPLY -> onSubmitReply(replicaIndex, frame.getSubmitReply());
       case READ_REPLY -> {
         readBacklogs.get(replicaIndex).recordReply(frame.getReadReply().getRequestId());
         deliverReply(frame.getReadReply().getRequestId(), replicaIndex, frame);
@@ -151,6 +154,13 @@ public final class GroupSession {
       launchHandler.onDistrust(failure);
     }
     requests.listRequests().forEach(request -> request.onDistrust(failure));
+  }
+
+  private void onSubmitReply(int replicaIndex, SubmitReply reply) {
+    if (replicaIndex == view.getLeaderIndex() && reply.hasOrderTimes()) {
+      batcher.setIntervalMultiple(group, reply.getOrderTimes().getBlockIntervalMultiple());
+    }
+    submitter.onReply(replicaIndex, reply);
   }
 
   private void deliverReply(long requestId, int replicaIndex, Frame frame) {

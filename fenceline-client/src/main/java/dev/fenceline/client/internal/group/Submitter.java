@@ -95,7 +95,7 @@ public final class Submitter implements Batcher.Queue {
     Submit pacing =
         Submit.newBuilder()
             .setIsUrgent(hasUrgentRequest)
-            .setNextFlushUs((int) (batcher.getNextFlushDelayNanos() / 1000))
+            .setNextFlushUs((int) (batcher.getNextFlushDelayNanos(group) / 1000))
             .build();
     hasUrgentRequest = false;
 

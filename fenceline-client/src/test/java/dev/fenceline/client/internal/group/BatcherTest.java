@@ -45,7 +45,7 @@ final class BatcherTest {
       requestCount = 0;
       flushedQueues.add(this);
       flushTimesNanos.add(scheduler.getMonotonicNanos());
-      announcedDelaysNanos.add(batcher.getNextFlushDelayNanos());
+      announcedDelaysNanos.add(batcher.getNextFlushDelayNanos(group));
     }
 
     void addRequest() {
@@ -97,6 +97,25 @@ final class BatcherTest {
     assertThat(times.subList(20, times.size()))
         .isNotEmpty()
         .allMatch(nanos -> (nanos + offsetNanos) % Timing.toNanos(8) == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 8", "2, 16", "3, 24", "1000, 24", "-1, 8"})
+  void flushesAGroupAtMultiplesOfItsBoundedInterval(int multiple, long expectedIntervalMs) {
+    batcher.setIntervalMultiple(0, multiple);
+    long intervalNanos = Timing.toNanos(expectedIntervalMs);
+    long offsetNanos =
+        Timing.toNanos(scheduler.getWallClockMillis()) - scheduler.getMonotonicNanos();
+    RecordingQueue queue = runBusySecond(4).get(0);
+
+    List<Long> times = queue.flushTimesNanos;
+    assertThat(times).hasSizeGreaterThan(40);
+    for (int index = 20; index < times.size(); index++) {
+      assertThat((times.get(index) + offsetNanos) % intervalNanos).isZero();
+      assertThat(times.get(index) - times.get(index - 1))
+          .isEqualTo(intervalNanos)
+          .isEqualTo(queue.announcedDelaysNanos.get(index - 1));
+    }
   }
 
   @Test

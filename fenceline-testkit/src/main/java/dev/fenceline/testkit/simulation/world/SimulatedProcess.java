@@ -4,6 +4,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.runtime.CpuTimes;
 import dev.fenceline.protocol.runtime.Endpoint;
 import dev.fenceline.protocol.runtime.Network;
 import dev.fenceline.protocol.runtime.Scheduler;
@@ -288,6 +289,11 @@ public final class SimulatedProcess implements Scheduler, Network {
   @Override
   public long getMonotonicNanos() {
     return monotonicOriginNanos + queue.getNowNanos();
+  }
+
+  @Override
+  public CpuTimes readCpuTimes() {
+    return host.readCpuTimes(queue.getNowNanos());
   }
 
   @Override
