@@ -1,5 +1,6 @@
 package dev.fenceline.consensus;
 
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.crypto.Curve;
 import dev.fenceline.protocol.wire.ConsensusMessage;
@@ -49,10 +50,19 @@ public interface Consensus {
   void recordRequestLatency(long latencyNanos);
 
   /**
+   * Reports the same for a request of {@code sender} that more blocks have overtaken than any load
+   * explains. Other senders' prompt requests do not offset it.
+   */
+  void recordOvertakenRequest(Principal sender, long latencyNanos);
+
+  /**
    * Reports input that came from a client and that no replica can forge or repeat. It extends
    * timeouts.
    */
-  void recordClientBytes(long byteCount);
+  void recordClientBytes(Principal client, long byteCount);
+
+  /** Returns whether the clients' load may saturate the leader. */
+  boolean isLoaded();
 
   /** Suspects the current leader for a short time; call it again while the cause persists. */
   void suspectLeader(String reason);
@@ -107,6 +117,9 @@ public interface Consensus {
 
   /** Returns the round trip to the fourth nearest peer, without short-lived queues. */
   long getQuorumRoundTripNanos();
+
+  /** Returns the duration of a log sync in a quorum, without the time in queues. */
+  long getQuorumSyncNanos();
 
   /** Returns this replica's block interval as leader, as a multiple of the setting. */
   int getBlockIntervalMultiple();

@@ -1,5 +1,6 @@
 package dev.fenceline.consensus;
 
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.runtime.Environment;
@@ -165,8 +166,20 @@ public final class ConsensusNode implements Consensus {
   }
 
   @Override
-  public void recordClientBytes(long byteCount) {
-    context.timeouts.recordClientBytes(byteCount);
+  public void recordOvertakenRequest(Principal sender, long latencyNanos) {
+    if (epoch.monitor.recordOvertakenRequest(sender, latencyNanos)) {
+      onRequestTimeout("the requests of " + sender + " are persistently overtaken");
+    }
+  }
+
+  @Override
+  public void recordClientBytes(Principal client, long byteCount) {
+    context.timeouts.load.recordFrame(client, byteCount);
+  }
+
+  @Override
+  public boolean isLoaded() {
+    return context.timeouts.load.getDelayFactor() > 1;
   }
 
   @Override
@@ -294,6 +307,11 @@ public final class ConsensusNode implements Consensus {
   @Override
   public long getQuorumRoundTripNanos() {
     return context.timeouts.getSteadyRoundTripNanos();
+  }
+
+  @Override
+  public long getQuorumSyncNanos() {
+    return context.timeouts.getQuorumSyncNanos();
   }
 
   @Override

@@ -21,6 +21,13 @@ final class DelayScore {
     return scoreNanos > 0;
   }
 
+  /** Adds a slow sample to a score that gets no others. The time that it cannot cover is prompt. */
+  boolean addIsolatedSample(long nowNanos) {
+    long promptNanos = Math.max(0, nowNanos - lastSampleNanos - MAX_WEIGHT_NANOS);
+    scoreNanos = Math.max(0, scoreNanos - promptNanos);
+    return addSample(true, nowNanos);
+  }
+
   /** Returns whether the score is above the limit. */
   boolean addSample(boolean isSlow, long nowNanos) {
     long weightNanos = Math.min(nowNanos - lastSampleNanos, MAX_WEIGHT_NANOS);

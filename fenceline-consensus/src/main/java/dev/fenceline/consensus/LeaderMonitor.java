@@ -1,7 +1,10 @@
 package dev.fenceline.consensus;
 
+import dev.fenceline.protocol.Principal;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A follower's failure detector for the leader of one epoch. */
@@ -14,6 +17,8 @@ final class LeaderMonitor {
   /** A leader that resumes after a longer gap is saturated, and may soon pause for 3 ticks. */
   private static final double MAX_BUSY_GAP_TICKS = 1.6;
 
+  private static final int INITIAL_GAP_TICKS = 5;
+  private static final int GAP_MEMORY_TICKS = 40;
   private static final int SLOW_SCORE_LIMIT = 80;
 
   /**
@@ -31,6 +36,7 @@ final class LeaderMonitor {
   private final Deque<SeenProof> authenticProofs = new ArrayDeque<>();
   private DelayScore blockScore;
   private DelayScore requestScore;
+  private Map<Principal, DelayScore> overtakenScores = new HashMap<>();
   private boolean isBlockDelaySustained;
   private long startNanos;
   private long catchUpNanos;
@@ -40,6 +46,9 @@ final class LeaderMonitor {
   private long lastTickSequence;
   private long lastTickHeardNanos;
 
+  /** The longest recent time between the leader's messages. A new leader starts with a high one. */
+  private long peakGapNanos;
+
   /** Creates a monitor that waits {@code graceNanos} for a leader that it has never heard. */
   LeaderMonitor(NodeContext context, long graceNanos) {
     this.context = context;
@@ -47,12 +56,14 @@ final class LeaderMonitor {
     blockScore = new DelayScore(context.getNowNanos());
     requestScore = new DelayScore(context.getNowNanos());
     startNanos = context.timeouts.getActiveNanos();
+    peakGapNanos = INITIAL_GAP_TICKS * context.timeouts.getTickNanos();
   }
 
   /** Continues the scores of the same leader's previous epoch, so that a renewal clears none. */
   void inheritScores(LeaderMonitor previous) {
     blockScore = previous.blockScore;
     requestScore = previous.requestScore;
+    overtakenScores = previous.overtakenScores;
     slowScore = previous.slowScore;
   }
 
@@ -96,6 +107,15 @@ final class LeaderMonitor {
     return recordLatency(requestScore, latencyNanos) && !context.timeouts.isBackoffInEffect();
   }
 
+  /** Does the same for a request that the leader has passed over, with a score for its sender. */
+  boolean recordOvertakenRequest(Principal sender, long latencyNanos) {
+    long nowNanos = context.getNowNanos();
+    return latencyNanos > context.timeouts.getOvertakenDelayNanos()
+        && overtakenScores
+            .computeIfAbsent(sender, _ -> new DelayScore(nowNanos))
+            .addIsolatedSample(nowNanos);
+  }
+
   void onTick() {
     isBlockDelaySustained = false;
     onBlockSeen(context.chain.getHighest().getSequence());
@@ -116,7 +136,7 @@ final class LeaderMonitor {
       return "the connection to the leader is closed";
     }
     long silenceNanos = timeouts.getActiveNanos() - leader.lastHeardNanos;
-    long timeoutNanos = timeouts.getSilenceTimeoutNanos(busyScore >= BUSY_TICK_COUNT);
+    long timeoutNanos = timeouts.getSilenceTimeoutNanos(busyScore >= BUSY_TICK_COUNT, peakGapNanos);
     if (silenceNanos > timeoutNanos
         && attachmentSequence <= context.chain.getHighest().getSequence()
         && (epochAgeNanos > timeoutNanos || silenceNanos > Peer.DOWN_SILENCE_NANOS)) {
@@ -150,6 +170,11 @@ final class LeaderMonitor {
   private void updateBusyScore() {
     long sequence = context.chain.getHighest().getSequence();
     long heardNanos = context.getPeer(context.getLeaderIndex()).lastHeardNanos;
+    peakGapNanos =
+        Math.max(
+            heardNanos - Math.max(startNanos, lastTickHeardNanos),
+            peakGapNanos
+                - (heardNanos == lastTickHeardNanos ? 0 : peakGapNanos / GAP_MEMORY_TICKS));
     if (heardNanos - lastTickHeardNanos > MAX_BUSY_GAP_TICKS * context.timeouts.getTickNanos()) {
       busyScore = 0;
     } else if (heardNanos != lastTickHeardNanos) {

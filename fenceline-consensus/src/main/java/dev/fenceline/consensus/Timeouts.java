@@ -18,23 +18,21 @@ import java.util.function.ToLongFunction;
 final class Timeouts {
   private static final int TICKS_PER_TIMEOUT = 7;
   private static final int TICKS_PER_BUSY_TIMEOUT = 3;
+  private static final int GAP_MULTIPLE = 4;
   private static final long MAX_SAMPLE_NANOS = 1_000_000_000;
 
   /** Until this many blocks have committed, hosts are assumed to be loading and compiling code. */
   private static final int WARM_UP_BLOCK_COUNT = 128;
 
-  /** Above this load, 2.5 times the design load, the limits on a leader grow in proportion. */
-  private static final long BASE_CLIENT_BYTES_PER_SECOND = 1_000_000;
+  /** The clients' windows hold a saturated leader's delay below this time. */
+  private static final long SATURATED_DELAY_NANOS = 1_000_000_000;
 
   private static final int ROUND_TRIP_RISE_TICKS = 128;
-  private static final int MAX_LOAD_FACTOR = 4;
-  private static final double LOAD_AVERAGING_SECONDS = 1;
-
-  /** A stalled leader relays nothing, so the load factor must outlast a stall. */
-  private static final double LOAD_MEMORY_SECONDS = 10;
 
   /** An epoch's first block takes 3 syncs and 3 round trips, and a sync may wait for another. */
   private static final int BACKOFF_MAXIMUM_ROUNDS = 8;
+
+  final ClientLoad load = new ClientLoad();
 
   private final TimeoutBackoff backoff = new TimeoutBackoff();
   private final long baseNanos;
@@ -51,8 +49,6 @@ final class Timeouts {
   private long activeNanos;
   private long peakDelayNanos;
   private long meanLagNanos;
-  private double recentClientBytes;
-  private double loadFactor = 1;
   private long roundTripNanos;
   private long steadyRoundTripNanos;
   private long votingRoundTripNanos;
@@ -117,15 +113,7 @@ final class Timeouts {
     recordDelay(elapsedNanos - getTickNanos());
     meanLagNanos +=
         (Math.clamp(elapsedNanos - getTickNanos(), 0, MAX_SAMPLE_NANOS) - meanLagNanos) / 16;
-    double tickSeconds = getTickNanos() / 1e9;
-    loadFactor =
-        Math.clamp(
-            Math.max(
-                recentClientBytes / LOAD_AVERAGING_SECONDS / BASE_CLIENT_BYTES_PER_SECOND,
-                loadFactor / (1 + tickSeconds / LOAD_MEMORY_SECONDS)),
-            1,
-            MAX_LOAD_FACTOR);
-    recentClientBytes /= 1 + tickSeconds / LOAD_AVERAGING_SECONDS;
+    load.onTick(getTickNanos());
     updateQuorumLatencies();
   }
 
@@ -208,12 +196,8 @@ final class Timeouts {
     return backoff.isInEffect(activeNanos);
   }
 
-  void recordClientBytes(long byteCount) {
-    recentClientBytes += (double) byteCount;
-  }
-
   boolean isHeavilyLoaded() {
-    return loadFactor > 1;
+    return load.getVolumeFactor() > 1;
   }
 
   void recordCommittedBlocks(long blockCount) {
@@ -238,13 +222,26 @@ final class Timeouts {
     return votingRoundTripNanos;
   }
 
+  /** A peer's queue lengthens its syncs and its round trip alike, so that is subtracted. */
+  long getQuorumSyncNanos() {
+    return Math.max(0, quorumSyncLatencyNanos - roundTripNanos);
+  }
+
   long getSyncLatencyNanos() {
     return syncLatency.getMedianNanos();
   }
 
-  /** A leader that {@code isBusy} sends in every tick, so it needs no allowance for heartbeats. */
-  long getSilenceTimeoutNanos(boolean isBusy) {
-    long timeoutNanos = isBusy ? TICKS_PER_BUSY_TIMEOUT * getTickNanos() : scaleForLoad(baseNanos);
+  /**
+   * A leader that {@code isBusy} sends in every tick, so it needs no allowance for heartbeats. As
+   * far as the load explains them, the recent gaps between its messages extend the timeout.
+   */
+  long getSilenceTimeoutNanos(boolean isBusy, long peakGapNanos) {
+    long timeoutNanos =
+        isBusy
+            ? TICKS_PER_BUSY_TIMEOUT * getTickNanos()
+            : Math.max(
+                (long) (baseNanos * load.getVolumeFactor()),
+                Math.min(GAP_MULTIPLE * peakGapNanos, scaleForLoad(baseNanos)));
     return Math.min(maximumNanos, scaleForWarmUp(timeoutNanos) + 2 * getRoundNanos());
   }
 
@@ -264,13 +261,21 @@ final class Timeouts {
 
   /** Returns the age above which an uncommitted block counts toward a slow leader's score. */
   long getSlowBlockNanos() {
-    return scaleForLoad(scaleForWarmUp(slowMarginNanos) + 6 * getRoundNanos());
+    return allowForSaturation(scaleForWarmUp(slowMarginNanos) + 6 * getRoundNanos());
   }
 
   /** Returns the commit latency that a leader must not exceed for most of the time. */
   long getSustainedDelayNanos() {
-    return scaleForLoad(scaleForWarmUp(slowMarginNanos / 4) + 6 * getRoundNanos())
-        + proofDelayNanos;
+    return allowForSaturation(getUnloadedDelayNanos()) + proofDelayNanos;
+  }
+
+  /** Returns the same for requests that the leader passes over, which no load excuses. */
+  long getOvertakenDelayNanos() {
+    return getUnloadedDelayNanos() + proofDelayNanos;
+  }
+
+  private long getUnloadedDelayNanos() {
+    return scaleForWarmUp(slowMarginNanos / 4) + 6 * getRoundNanos();
   }
 
   long getFetchTimeoutNanos() {
@@ -287,11 +292,12 @@ final class Timeouts {
         + pacingNanos;
   }
 
-  /**
-   * A leader saturates while its followers are still prompt, so their own delays do not suffice.
-   */
+  private long allowForSaturation(long nanos) {
+    return Math.max(scaleForLoad(nanos), (long) (SATURATED_DELAY_NANOS * load.getShare()));
+  }
+
   private long scaleForLoad(long nanos) {
-    return (long) ((double) nanos * loadFactor);
+    return (long) ((double) nanos * load.getDelayFactor());
   }
 
   private long scaleForWarmUp(long nanos) {

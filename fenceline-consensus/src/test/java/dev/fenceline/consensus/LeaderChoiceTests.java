@@ -4,6 +4,7 @@ import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -230,7 +231,9 @@ final class LeaderChoiceTests {
                     .build()
                 : message;
     for (int step = 0; step < 150; step++) {
-      group.replicas.forEach(replica -> replica.node.recordClientBytes(bytesPerSecond / 10));
+      group.replicas.forEach(
+          replica ->
+              replica.node.recordClientBytes(Principal.ofCoordinator(0), bytesPerSecond / 10));
       group.runLoad(100 * MILLISECOND, 10 * MILLISECOND);
     }
     assertThat(group.getHighestEpoch()).isEqualTo(expectedEpoch);
@@ -238,7 +241,8 @@ final class LeaderChoiceTests {
 
   @Test
   void keepsSaturatedLeaderThatIsSilentForOneSecond() {
-    group.replicas.forEach(replica -> replica.node.recordClientBytes(8_000_000));
+    group.replicas.forEach(
+        replica -> replica.node.recordClientBytes(Principal.ofCoordinator(0), 8_000_000));
     group.runLoad(SECOND, 10 * MILLISECOND);
     group.getReplica(0).pause();
     group.runFor(SECOND);

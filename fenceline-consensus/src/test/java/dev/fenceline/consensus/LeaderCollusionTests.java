@@ -4,6 +4,7 @@ import static dev.fenceline.consensus.EventQueue.MILLISECOND;
 import static dev.fenceline.consensus.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.PeerStatus;
@@ -87,7 +88,7 @@ final class LeaderCollusionTests {
           step * 100L * MILLISECOND,
           () -> {
             for (TestReplica replica : group.replicas) {
-              replica.node.recordClientBytes(4_000_000);
+              replica.node.recordClientBytes(Principal.ofCoordinator(0), 4_000_000);
             }
           });
     }

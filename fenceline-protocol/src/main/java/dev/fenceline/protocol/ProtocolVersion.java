@@ -78,6 +78,10 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  public boolean reportsSyncLatency() {
+    return isAtLeast(V5);
+  }
+
   /** Whether a leader may lengthen its block interval, and replicas report their stolen time. */
   public boolean adaptsToCpuContention() {
     return isAtLeast(V5);

@@ -152,6 +152,8 @@ public final class ClientNode implements ClientEndpoint {
     DecisionKey key = id.toKey();
     encoder.routeDecision(key);
     InputRules.throwIfPresent(InputRules.describeDecision(key));
+    dispatcher.checkOpen();
+    sessions.admitCall(coordinator.getHomeGroup(id));
     return coordinator.abortDecision(id);
   }
 
@@ -277,6 +279,6 @@ public final class ClientNode implements ClientEndpoint {
    */
   private void admitRead(String zoneOrResource) {
     dispatcher.checkOpen();
-    sessions.admitCall(encoder.routeRead(zoneOrResource));
+    sessions.admitRead(encoder.routeRead(zoneOrResource));
   }
 }

@@ -28,7 +28,7 @@ public final class Batches {
   }
 
   /** Returns whether {@code request} starts work, unlike one that ends an attempt or prunes. */
-  public static boolean isNewWork(Request request) {
+  private static boolean isNewWork(Request request) {
     return request.hasReserve()
         || request.hasRead()
         || request.hasAbort()

@@ -83,6 +83,7 @@ final class BlockValidator {
         if (!batches.stream().allMatch(foreignProofs::hasValidProofs)) {
           return new Application.Validation.Invalid("certified_results has an invalid proof");
         }
+        pool.recordProposal(block, batches);
       } else if (rules.isAtLeast(RulesVersion.V2)) {
         configService.restoreChanges(batches);
       }

@@ -58,6 +58,10 @@ final class OrderTimer {
                 environment.config().getProtocolVersion().reportsRoundTrips()
                     ? toMicros(consensus.getQuorumRoundTripNanos())
                     : 0)
+            .setQuorumSyncUs(
+                environment.config().getProtocolVersion().reportsSyncLatency()
+                    ? toMicros(consensus.getQuorumSyncNanos())
+                    : 0)
             .setBlockIntervalMultiple(
                 environment.config().getProtocolVersion().adaptsToCpuContention()
                     ? consensus.getBlockIntervalMultiple()

@@ -2,7 +2,6 @@ package dev.fenceline.server.replica;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.runtime.Connection;
 import dev.fenceline.protocol.wire.Request;
@@ -46,6 +45,10 @@ final class PendingBatch {
 
   boolean isUrgent;
   RequestForwarder.@Nullable Forwarding forwarding;
+
+  /** The sequence of a valid proposal of the current epoch that holds it, or 0. */
+  long proposedSequence;
+
   boolean isFromEarlierEpoch;
 
   PendingBatch(
@@ -79,15 +82,5 @@ final class PendingBatch {
   boolean expiresWithEpoch() {
     return (isFromEarlierEpoch || !source.equals(batch.sender()))
         && batch.requests().stream().anyMatch(parsed -> parsed.getKind() == Request.KindCase.READ);
-  }
-
-  /** Returns whether it starts new work, unlike requests that settle attempts or prune. */
-  boolean hasNewWork() {
-    for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
-      if (Batches.isNewWork(parsed.request())) {
-        return true;
-      }
-    }
-    return false;
   }
 }

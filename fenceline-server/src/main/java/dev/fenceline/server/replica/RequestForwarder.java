@@ -25,18 +25,43 @@ final class RequestForwarder {
   private static final int MAX_SAMPLED_BYTES = 64 << 10;
   private static final int MAX_FORWARDED_REQUESTS = BlockSize.MAX_REQUEST_COUNT;
 
-  /** The timers of a batch that is forwarded to the current leader. */
+  /**
+   * A leader reads a forwarded batch before its sender's later votes, and serves the sources in
+   * turn. So however slow it is, it orders the batch within about this many blocks.
+   */
+  private static final int EXPLAINED_BLOCK_COUNT = 5;
+
+  /** Under load, a batch is forwarded only once this many blocks have committed without it. */
+  private static final int HELD_BLOCK_COUNT = 2;
+
+  /** The timers of a batch that is selected for the current leader. */
   static final class Forwarding {
     /** Whether so little was forwarded before it that its latency shows the leader's own delay. */
     private final boolean isLatencySample;
 
+    private boolean isSent;
+
+    /** The time and the committed sequence at the first copy, or until then at the selection. */
     private long firstNanos;
+
+    private long firstSequence;
     private long lastNanos;
 
-    private Forwarding(boolean isLatencySample, long nowNanos) {
+    /** The start of the timeout, which each explained block restarts. */
+    private long timeoutStartNanos;
+
+    private long explainedBlockCount;
+
+    private Forwarding(boolean isLatencySample, long nowNanos, long sequence) {
       this.isLatencySample = isLatencySample;
+      restartTimers(nowNanos, sequence);
+    }
+
+    private void restartTimers(long nowNanos, long sequence) {
       firstNanos = nowNanos;
-      lastNanos = nowNanos;
+      firstSequence = sequence;
+      timeoutStartNanos = nowNanos;
+      explainedBlockCount = 0;
     }
   }
 
@@ -77,7 +102,7 @@ final class RequestForwarder {
         requestCount += pending.batch.requests().size();
         proofCount += pending.proofCount;
         if (wasPaused) {
-          forwarding.firstNanos = now;
+          forwarding.restartTimers(now, chain.getCommittedSequence());
         }
         checkTimeout(pending, forwarding, now);
       }
@@ -94,26 +119,52 @@ final class RequestForwarder {
         byteCount += pending.blockByteCount;
         memoryByteCount += pending.byteCount;
         requestCount += pending.batch.requests().size();
-        pending.forwarding = new Forwarding(byteCount <= MAX_SAMPLED_BYTES, now);
-        sendToLeader(pending);
+        pending.forwarding =
+            new Forwarding(byteCount <= MAX_SAMPLED_BYTES, now, chain.getCommittedSequence());
+        checkTimeout(pending, pending.forwarding, now);
       }
     }
   }
 
-  void onBatchCommitted(PendingBatch pending) {
-    if (pending.forwarding != null && pending.forwarding.isLatencySample) {
-      consensus.recordRequestLatency(
-          environment.scheduler().getMonotonicNanos() - pending.forwarding.firstNanos);
+  void onBatchCommitted(PendingBatch pending, long sequence) {
+    Forwarding forwarding = pending.forwarding;
+    if (forwarding != null && forwarding.isLatencySample) {
+      long latencyNanos = environment.scheduler().getMonotonicNanos() - forwarding.firstNanos;
+      consensus.recordRequestLatency(latencyNanos);
+      if (forwarding.isSent && sequence - forwarding.firstSequence > EXPLAINED_BLOCK_COUNT) {
+        consensus.recordOvertakenRequest(pending.batch.sender(), latencyNanos);
+      }
     }
   }
 
   private void checkTimeout(PendingBatch pending, Forwarding forwarding, long now) {
     long timeoutNanos = consensus.getRequestTimeoutNanos();
-    if (now - forwarding.lastNanos > timeoutNanos / 2) {
+    long blockCount = chain.getCommittedSequence() - forwarding.firstSequence;
+    // The block's own timer runs for a proposed batch.
+    boolean isProposed = pending.proposedSequence > chain.getCommittedSequence();
+    if (!forwarding.isSent) {
+      // A client sends its batch to the leader too, so a copy would only add to the leader's load.
+      if (consensus.isLoaded()
+          && pending.source.role() == Principal.Role.COORDINATOR
+          && (isProposed || blockCount < HELD_BLOCK_COUNT)
+          && now - forwarding.firstNanos < timeoutNanos / 2) {
+        return;
+      }
+      forwarding.isSent = true;
+      forwarding.restartTimers(now, chain.getCommittedSequence());
+      forwarding.lastNanos = now;
+      sendToLeader(pending);
+      return;
+    }
+    if (Math.min(blockCount, EXPLAINED_BLOCK_COUNT) > forwarding.explainedBlockCount) {
+      forwarding.explainedBlockCount = blockCount;
+      forwarding.timeoutStartNanos = now;
+    }
+    if (!isProposed && now - forwarding.lastNanos > timeoutNanos / 2) {
       forwarding.lastNanos = now;
       sendToLeader(pending);
     }
-    if (now - forwarding.firstNanos > timeoutNanos) {
+    if (now - forwarding.timeoutStartNanos > timeoutNanos) {
       consensus.onRequestTimeout(
           "a forwarded batch of " + pending.batch.sender() + " is not committed");
     }

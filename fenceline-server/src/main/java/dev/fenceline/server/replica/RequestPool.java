@@ -11,6 +11,7 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.batch.RequiredParts;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.wire.Block;
 import dev.fenceline.protocol.wire.BlockPayload;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.GroupConfig;
@@ -97,8 +98,8 @@ final class RequestPool {
     return hasUrgentBatch || flushes.hasQueuedFlush();
   }
 
-  void checkCapacity(PendingBatch pending, boolean isLeader) throws RefusalException {
-    queues.checkCapacity(pending, isLeader);
+  void checkCapacity(PendingBatch pending) throws RefusalException {
+    queues.checkCapacity(pending);
   }
 
   /** Gathers the parts that the batch needs in the current epoch. */
@@ -150,6 +151,15 @@ final class RequestPool {
     return pending;
   }
 
+  void recordProposal(Block block, List<ParsedBatch> batches) {
+    for (ParsedBatch batch : batches) {
+      PendingBatch pending = batchesByDigest.get(batch.digest());
+      if (pending != null && pending.proposedSequence == 0 && block.getEpoch() == epoch) {
+        pending.proposedSequence = block.getSequence();
+      }
+    }
+  }
+
   void removeBatchesIf(Predicate<ParsedBatch> isRemoved) {
     List.copyOf(batchesByDigest.values()).stream()
         .map(pending -> pending.batch)
@@ -173,6 +183,7 @@ final class RequestPool {
     for (PendingBatch pending : retained) {
       try {
         pending.forwarding = null;
+        pending.proposedSequence = 0;
         pending.isFromEarlierEpoch = true;
         attachParts(pending);
         addBatch(pending);

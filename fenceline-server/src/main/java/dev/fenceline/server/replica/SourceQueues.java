@@ -28,12 +28,6 @@ final class SourceQueues {
 
   private static final int MAX_QUEUE_BATCHES = 1024;
 
-  /** The leader refuses new work from a source whose oldest queued batch has waited this long. */
-  private static final long MAX_QUEUE_DELAY_NANOS = 100_000_000;
-
-  /** A shorter queue is never refused for its delay, which then comes from a stall. */
-  private static final int MIN_REFUSED_QUEUE_REQUESTS = 128;
-
   /** One source's batches, oldest first. */
   private static final class SourceQueue {
     final LinkedHashSet<PendingBatch> batches = new LinkedHashSet<>();
@@ -122,16 +116,9 @@ final class SourceQueues {
   }
 
   /** Throws if the batch's source is over its limits. */
-  void checkCapacity(PendingBatch pending, boolean isLeader) throws RefusalException {
+  void checkCapacity(PendingBatch pending) throws RefusalException {
     SourceQueue queue = queues.get(pending.source);
-    boolean isDelayed =
-        isLeader
-            && queue != null
-            && pending.source.role() != Principal.Role.REPLICA
-            && queue.requestCount >= MIN_REFUSED_QUEUE_REQUESTS
-            && pending.arrivalNanos - queue.batches.getFirst().arrivalNanos > MAX_QUEUE_DELAY_NANOS
-            && pending.hasNewWork();
-    if (isDelayed || !hasRoom(pending.source)) {
+    if (!hasRoom(pending.source)) {
       throw new RefusalException(
           ErrorCode.RESOURCE_EXHAUSTED,
           pending.source

@@ -141,7 +141,7 @@ final class SpeculationService {
   void onLaunchBatch(Connection connection, LaunchBatch batch) {
     Principal coordinator = connection.getPeer();
     if (coordinator.role() == Principal.Role.COORDINATOR) {
-      consensus.recordClientBytes(batch.getSerializedSize());
+      consensus.recordClientBytes(coordinator, batch.getSerializedSize());
       provisional.withdrawBranches(coordinator.index(), batch.getWithdrawnBranchIds());
     }
     List<Launch> launches = batch.getLaunchesList();

@@ -207,7 +207,7 @@ final class SubmitService {
       if (pending != null) {
         OrderTimes times = orderTimer.recordCommittedBatch(block.sequence(), pending);
         pending.waiters.forEach(connection -> sendReply(connection, block, range, times));
-        forwarder.onBatchCommitted(pending);
+        forwarder.onBatchCommitted(pending, block.sequence());
       }
     }
     orderTimer.removeBlocks(block.sequence());
@@ -290,7 +290,7 @@ final class SubmitService {
           ErrorCode.UNAVAILABLE,
           "fewer than 5 connected replicas have the history that the batch reads");
     }
-    pool.checkCapacity(pending, consensus.isLeader());
+    pool.checkCapacity(pending);
     proofLimits.checkBatch(pending);
     pool.attachParts(pending);
     // A follower whose file differs times the batch that it forwards, and would depose the leader.

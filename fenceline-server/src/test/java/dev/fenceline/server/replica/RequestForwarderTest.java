@@ -90,7 +90,7 @@ class RequestForwarderTest {
   void reportsTheLatencyOfACommittedBatch() {
     runTicks(2);
 
-    forwarder.onBatchCommitted(pending);
+    forwarder.onBatchCommitted(pending, 1);
 
     assertThat(latencyNanos).containsExactly(2 * Replica.TICK_NANOS);
   }
@@ -156,6 +156,7 @@ class RequestForwarderTest {
   private @Nullable Object answerCall(Method method, Object[] arguments) {
     return switch (method.getName()) {
       case "isLeader" -> false;
+      case "isLoaded" -> false;
       case "isActive" -> true;
       case "getEpoch" -> 0L;
       case "getRequestTimeoutNanos" -> TIMEOUT_TICKS * Replica.TICK_NANOS;

@@ -119,7 +119,7 @@ class RequestPoolTest {
     PendingBatch pending =
         new PendingBatch(ParsedBatch.parseBatch(config, 0, signed.batch()), source, 0, Map.of());
     try {
-      pool.checkCapacity(pending, true);
+      pool.checkCapacity(pending);
       pool.attachParts(pending);
     } catch (RefusalException _) {
       return false;

@@ -54,6 +54,10 @@ final class DecisionLoad {
       this.launchSeconds = launchSeconds;
     }
 
+    boolean isRunning() {
+      return !isRefused && !hasFailed && Double.isInfinite(certifiedSeconds);
+    }
+
     boolean usesHotGroup() {
       return kind != Kind.UNRELATED;
     }
@@ -125,6 +129,28 @@ final class DecisionLoad {
 
   List<Sample> listSamples(Predicate<Sample> filter) {
     return samplesByName.values().stream().filter(filter).toList();
+  }
+
+  List<Sample> listChoices(double startSeconds, double endSeconds) {
+    return listSamples(
+        sample -> sample.choiceSeconds >= startSeconds && sample.choiceSeconds < endSeconds);
+  }
+
+  int countRefusals(double startSeconds) {
+    return listSamples(sample -> sample.isRefused && sample.launchSeconds >= startSeconds).size();
+  }
+
+  /** Counts the admitted decisions that have no certificate. */
+  int countFailures() {
+    return listSamples(sample -> !sample.isRefused && Double.isInfinite(sample.certifiedSeconds))
+        .size();
+  }
+
+  /** Runs until every admitted decision is certified or has failed. */
+  void finishDecisions() {
+    while (!listSamples(Sample::isRunning).isEmpty()) {
+      cluster.runFor(Duration.ofMillis(500));
+    }
   }
 
   /** Returns the commits a second of the decisions that use group 0. */

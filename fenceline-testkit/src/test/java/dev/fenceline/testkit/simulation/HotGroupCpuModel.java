@@ -29,9 +29,16 @@ final class HotGroupCpuModel {
   private final SimulatedCluster cluster;
   private final Map<List<Principal>, Long> lastPacketNanos = new HashMap<>();
   private final long[] busyNanos = new long[Quorums.GROUP_SIZE];
+  private final int costFactor;
   private int stealPercent;
 
   HotGroupCpuModel(SimulatedCluster cluster) {
+    this(cluster, 1);
+  }
+
+  /** {@code costFactor} slows all hosts, so that a lower load saturates them. */
+  HotGroupCpuModel(SimulatedCluster cluster, int costFactor) {
+    this.costFactor = costFactor;
     this.cluster = cluster;
     cluster.getNetwork().addFilter(this::chargeSend);
     for (ReplicaNode node : cluster.listReplicas(0)) {
@@ -85,9 +92,10 @@ final class HotGroupCpuModel {
     SimulatedProcess process = cluster.getNetwork().getHost(principal).getProcess();
     if (principal.isReplicaOf(0) && process != null) {
       long nanos =
-          principal.index() == 0
-              ? coreNanos * 100 / (100 - stealPercent)
-              : coreNanos * SHARED_HOST_PERCENT / 100;
+          costFactor
+              * (principal.index() == 0
+                  ? coreNanos * 100 / (100 - stealPercent)
+                  : coreNanos * SHARED_HOST_PERCENT / 100);
       process.chargeCpuTime(nanos);
       busyNanos[principal.index()] += nanos;
     }

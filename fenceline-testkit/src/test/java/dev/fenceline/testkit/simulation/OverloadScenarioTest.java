@@ -22,7 +22,6 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 48 coordinators offer 600 decisions a second to two groups whose 14 replicas share one core. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -45,9 +44,6 @@ final class OverloadScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each coordinator may queue 64 requests in a group before its window starts",
-      withExceptions = AssertionError.class)
   void certifiesNineTenthsOfTheAdmittedDecisions() {
     assertThat(failedCount).isLessThan(certifiedCount / 9);
   }

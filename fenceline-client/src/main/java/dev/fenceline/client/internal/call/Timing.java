@@ -66,8 +66,8 @@ public final class Timing {
   /** Every batch goes to all replicas for this time, if the leader is fast only for probes. */
   public static final long BROADCAST_NANOS = toNanos(60_000);
 
-  /** An overloaded group is given this much work, and is late at two thirds of this delay. */
-  public static final long TARGET_DELAY_NANOS = toNanos(160);
+  /** A group is late at this delay, and is then given only the work that it answers in it. */
+  public static final long TARGET_DELAY_NANOS = toNanos(300);
 
   /** The limits on a request's age allow for this round trip within a group. */
   public static final long LOCAL_ROUND_TRIP_NANOS = toNanos(15);
@@ -75,14 +75,20 @@ public final class Timing {
   /** They grow with a longer round trip, up to this one. */
   public static final long MAX_ROUND_TRIP_NANOS = toNanos(120);
 
-  /** A request of this age is about to expire, so its group counts as congested. */
+  /** The limits allow for log syncs up to this duration. */
+  public static final long MAX_SYNC_NANOS = toNanos(500);
+
+  /** A request of this age is about to expire. A client's backlog may take this long to drain. */
   public static final long STALL_NANOS = toNanos(1500);
 
-  /** A group that is late for this time without a break counts as congested. */
-  public static final long STANDING_QUEUE_NANOS = toNanos(10_000);
+  /** A request of this age shows an outage, since a leader change takes less. */
+  public static final long OUTAGE_NANOS = toNanos(1800);
 
-  /** The admission window applies for this time after the last sign of congestion. */
-  public static final long CONGESTION_NANOS = toNanos(3000);
+  /** Refusals start once an excessive backlog has grown for this time. */
+  public static final long BACKLOG_GROWTH_NANOS = toNanos(500);
+
+  /** They end this long after the last sign of congestion, since commits follow a think time. */
+  public static final long CONGESTION_NANOS = toNanos(2000);
 
   /** The longest pause between attempts. It is well below {@code claim_lifetime_ms}. */
   public static final long MAX_BACKOFF_NANOS = toNanos(50);

@@ -120,9 +120,10 @@ final class Launcher implements Batcher.Queue, GroupSession.LaunchHandler {
     launch.request = null;
     launch.state = PartLaunch.State.IDLE;
     if (launch.failure == null) {
-      session.requests.recordAnswers(1, scheduler.getMonotonicNanos());
+      session.admission.pacer.recordAcceptance();
+      session.health.recordProgress(scheduler.getMonotonicNanos());
     } else if (launch.failure.getCode() == FencelineException.Code.RESOURCE_EXHAUSTED) {
-      session.admission.recordRefusal();
+      session.admission.pacer.recordRefusal();
     }
     launch.decision.onRunFinished(launch, previousEpoch);
   }

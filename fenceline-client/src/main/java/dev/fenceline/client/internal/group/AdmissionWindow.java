@@ -1,150 +1,159 @@
 package dev.fenceline.client.internal.group;
 
 import dev.fenceline.client.internal.call.Timing;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The congestion controller: it limits a client's unanswered requests to one group, by refusing new
- * decisions and reads. There is no limit until the group falls far behind or refuses launches. A
- * short window then keeps it busy without retransmissions. See journal/client-admission.md.
+ * Refuses new decisions and reads while a group cannot keep up with this client's commits. It
+ * admits them at a rate that holds the backlog at half of its limit. A limit on the backlog alone
+ * would oscillate, since a launch causes a commit only after its think time. See
+ * journal/overload-control.md.
  */
 public final class AdmissionWindow {
-  private static final int UNLIMITED = Integer.MAX_VALUE;
+  /**
+   * The work that a group owes this client.
+   *
+   * @param commitCount the waiting commits and the unanswered ordered requests
+   * @param commitAgeNanos the age of the oldest of those
+   * @param launchCount the unanswered launches
+   * @param launchAgeNanos the age of the oldest of those
+   */
+  record Backlog(int commitCount, long commitAgeNanos, int launchCount, long launchAgeNanos) {
+    int getCount() {
+      return commitCount + launchCount;
+    }
 
-  /** A burst may queue this many requests beyond those that a stall of the group explains. */
-  private static final int BURST_REQUEST_COUNT = 1024;
+    long getAgeNanos() {
+      return Math.max(commitAgeNanos, launchAgeNanos);
+    }
+  }
 
-  /** This many requests may wait for a slow or stopped group without starting a window. */
+  /** The backlog's limit is this many commits, plus the answers in {@link Timing#STALL_NANOS}. */
+  private static final int BASE_LIMIT = 4;
+
+  /** This many requests may wait for a stopped group. */
   private static final int STALLED_REQUEST_COUNT = 64;
 
-  private static final int BASE_WINDOW = 16;
-  private static final int AGE_SMOOTHING_TICKS = 8;
+  /** An outage leaves a backlog of at most this many times the limit. */
+  private static final int MAX_STALL_OCCUPANCY = 3;
 
-  /** A window is concave in the answer rate, so the clients' shares of a group converge. */
-  private static final int SQUARE_ROOT_WEIGHT = 8;
+  /** Calls start at no more than twice this share of the answer rate. */
+  private static final double MAX_HEADROOM = 0.65;
 
-  /**
-   * These limit the growth of the allowance in one tick. A launch causes a commit only after its
-   * think time, so filling an empty window at once would make the load oscillate with that period.
-   */
-  private static final int BASE_CALLS_PER_TICK = 14;
+  /** The rate of calls is concave in the answer rate, so the shares of busy clients converge. */
+  private static final int SQUARE_ROOT_WEIGHT = 4;
 
-  private static final double CALLS_PER_ANSWER = 0.65;
-  private static final double CALLS_PER_PEAK_ANSWER = 0.55;
-  private static final int PEAK_MEMORY_MULTIPLE = 3;
+  /** The highest answer rate is remembered for this many times as long as the recent one. */
+  private static final int PEAK_MEMORY_MULTIPLE = 8;
 
-  /**
-   * The window lasts this many times as long while it refuses calls, which would flood the group.
-   */
-  private static final int EXCESS_DEMAND_MULTIPLE = 4;
+  public final LaunchPacer pacer = new LaunchPacer();
 
-  /**
-   * Rarer refusals, of under a fifth of the decisions, come from short stalls and renew no window.
-   */
-  private static final int ANSWERS_PER_TOLERATED_REFUSAL = 10;
-
-  /** The calls that may start before the next tick. It is negative once one has been refused. */
-  private final AtomicInteger allowance = new AtomicInteger(UNLIMITED);
+  private final CallAllowance allowance = new CallAllowance();
 
   /** A count that decays with the time constant {@link Timing#STALL_NANOS}. */
   private double recentAnswerCount;
 
-  private double recentRefusalCount;
-
-  /**
-   * The recent maximum of {@code recentAnswerCount}, toward which the calls return after a stall.
-   */
   private double peakAnswerCount;
-
+  private long answerAgeNanos = Timing.STALL_NANOS;
   private long remainingCongestionNanos;
 
-  /** For how long the group has been late with a queue that does not drain. */
-  private long lateDurationNanos;
+  /** For how long the backlog has been above its limit, and what it was at the start. */
+  private long excessNanos;
 
-  private long smoothedAgeNanos;
+  private Backlog excessStart = new Backlog(0, 0, 0, 0);
   private long lastTickNanos;
 
-  /** Counts a new decision or read against the window, if it has room. Any thread may call this. */
+  /** Counts a new decision against the window, if it has room. Any thread may call this. */
   boolean tryAdmit() {
-    return allowance.getAndDecrement() > 0;
+    return pacer.allowance.tryTakeCall() && allowance.tryTakeCall();
   }
 
+  /** Any thread may call this. */
+  boolean hasRoom() {
+    return pacer.allowance.hasRoom() && allowance.hasRoom();
+  }
+
+  /** Records that the group has answered {@code count} ordered requests. */
   void recordAnswers(int count) {
     recentAnswerCount += count;
-  }
-
-  /**
-   * Records a launch that the replicas refused as excess, which offsets a decision's two answers. A
-   * refusal in the client costs the group nothing, while 7 replicas parse a refused launch.
-   */
-  public void recordRefusal() {
-    recentAnswerCount = Math.max(0, recentAnswerCount - 2);
-    remainingCongestionNanos = Timing.CONGESTION_NANOS;
-    allowance.accumulateAndGet(BASE_WINDOW, Math::min);
+    answerAgeNanos = 0;
   }
 
   /**
    * Renews the allowance, and returns whether there is a limit, which needs further ticks. {@code
-   * oldestAgeNanos} excludes {@code distanceNanos}, the time that any request spends between
-   * distant sites.
+   * distanceNanos} is the part of each age that distant sites and slow disks explain.
    */
-  boolean updateWindow(
-      long nowNanos, int unansweredCount, long oldestAgeNanos, long distanceNanos) {
-
-    long elapsedNanos = Math.max(0, nowNanos - lastTickNanos);
+  boolean updateWindow(long nowNanos, Backlog backlog, long distanceNanos) {
+    double decayFactor =
+        Math.exp(-(double) Math.max(0, nowNanos - lastTickNanos) / Timing.STALL_NANOS);
     lastTickNanos = nowNanos;
-    double decayFactor = Math.max(0, 1 - (double) elapsedNanos / Timing.STALL_NANOS);
-    int refusedCount = Math.max(0, -allowance.get());
     recentAnswerCount *= decayFactor;
-    recentRefusalCount = recentRefusalCount * decayFactor + refusedCount;
-
     peakAnswerCount =
         Math.max(
-            recentAnswerCount,
-            peakAnswerCount
-                * (1 - (double) elapsedNanos / Timing.STANDING_QUEUE_NANOS / PEAK_MEMORY_MULTIPLE));
-
-    boolean isLate = oldestAgeNanos > Timing.TARGET_DELAY_NANOS * 2 / 3;
-    boolean hasExcessDemand =
-        refusedCount > 0 && recentRefusalCount * ANSWERS_PER_TOLERATED_REFUSAL > recentAnswerCount;
-    smoothedAgeNanos += (oldestAgeNanos - smoothedAgeNanos) / AGE_SMOOTHING_TICKS;
-    boolean isDraining = oldestAgeNanos < smoothedAgeNanos;
-    lateDurationNanos = isLate ? lateDurationNanos + (isDraining ? 0 : Timing.TICK_NANOS) : 0;
-    // While the calls keep their usual rate, the queue is that rate times its age.
-    double explainedCount =
-        peakAnswerCount
-            * (oldestAgeNanos + Timing.TARGET_DELAY_NANOS + distanceNanos)
-            / Timing.STALL_NANOS;
-    boolean isQueueing =
-        lateDurationNanos > Timing.STALL_NANOS && oldestAgeNanos > 2 * Timing.TARGET_DELAY_NANOS;
-    boolean isSlow =
-        oldestAgeNanos > Timing.STALL_NANOS || lateDurationNanos > Timing.STANDING_QUEUE_NANOS;
-    boolean isCongested =
-        unansweredCount > BURST_REQUEST_COUNT + explainedCount
-            || (isQueueing && unansweredCount > BURST_REQUEST_COUNT)
-            || (isSlow && unansweredCount > STALLED_REQUEST_COUNT)
-            || (isLate && hasExcessDemand);
-    long recoveryNanos = Timing.TICK_NANOS / (hasExcessDemand ? EXCESS_DEMAND_MULTIPLE : 1);
+            recentAnswerCount, peakAnswerCount * Math.pow(decayFactor, 1.0 / PEAK_MEMORY_MULTIPLE));
+    answerAgeNanos += Timing.TICK_NANOS;
+    double occupancy = computeOccupancy(backlog, distanceNanos);
+    long ageNanos = backlog.getAgeNanos() - distanceNanos;
+    boolean hasQueue = ageNanos > Timing.TARGET_DELAY_NANOS / 2;
+    boolean hasExcessDemand = allowance.pollRefusal() && remainingCongestionNanos > 0;
     remainingCongestionNanos =
-        isCongested
+        isFallingBehind(backlog, hasQueue ? occupancy : 0, ageNanos)
+                || (hasQueue && hasExcessDemand)
             ? Timing.CONGESTION_NANOS
-            : Math.max(0, remainingCongestionNanos - recoveryNanos);
-    allowance.set(
-        remainingCongestionNanos == 0
-            ? UNLIMITED
-            : computeAllowance(unansweredCount, distanceNanos));
-    return remainingCongestionNanos > 0;
+            : Math.max(0, remainingCongestionNanos - Timing.TICK_NANOS);
+    boolean isStopped =
+        ageNanos > Timing.OUTAGE_NANOS
+            && backlog.getCount() > STALLED_REQUEST_COUNT
+            && !isAnswering();
+    if (isStopped) {
+      allowance.addCalls(0, 0);
+    } else if (remainingCongestionNanos > 0) {
+      addCalls(occupancy);
+    } else {
+      allowance.removeLimit();
+    }
+    return pacer.onTick(decayFactor) || isStopped || remainingCongestionNanos > 0;
   }
 
-  private int computeAllowance(int unansweredCount, long distanceNanos) {
-    double answersPerNano = recentAnswerCount / Timing.STALL_NANOS;
-    double targetCount = answersPerNano * (Timing.TARGET_DELAY_NANOS + distanceNanos);
-    double window = BASE_WINDOW + targetCount + SQUARE_ROOT_WEIGHT * Math.sqrt(targetCount);
-    int unusedCount = Math.max(0, allowance.get());
-    double recentCallCount =
-        Math.max(CALLS_PER_ANSWER * recentAnswerCount, CALLS_PER_PEAK_ANSWER * peakAnswerCount);
-    double addedCount =
-        BASE_CALLS_PER_TICK + recentCallCount * Timing.TICK_NANOS / Timing.STALL_NANOS;
-    return (int) Math.max(0, Math.min(window - unansweredCount, unusedCount + addedCount));
+  /** Returns the backlog as a share of its limit. Launches get half of the commits' time. */
+  private double computeOccupancy(Backlog backlog, long distanceNanos) {
+    double commitLimit =
+        BASE_LIMIT + recentAnswerCount * (Timing.STALL_NANOS + distanceNanos) / Timing.STALL_NANOS;
+    return Math.max(
+        backlog.commitCount() / commitLimit,
+        2.0 * (backlog.launchAgeNanos() - distanceNanos) / Timing.STALL_NANOS);
+  }
+
+  private void addCalls(double occupancy) {
+    double concaveCount =
+        Math.min(SQUARE_ROOT_WEIGHT * Math.sqrt(peakAnswerCount), peakAnswerCount / 4);
+    double headroomCount =
+        (BASE_LIMIT + peakAnswerCount + concaveCount)
+            * Math.min(Math.max(0, 1 - occupancy), MAX_HEADROOM);
+    allowance.addCalls(
+        2 * headroomCount * Timing.TICK_NANOS / Timing.STALL_NANOS, headroomCount / 2);
+  }
+
+  private boolean isAnswering() {
+    return answerAgeNanos < Timing.STALL_NANOS / 2;
+  }
+
+  /**
+   * Returns whether an excessive backlog has grown although the group answers. The backlog that a
+   * stall leaves behind is bounded, and shrinks.
+   */
+  private boolean isFallingBehind(Backlog backlog, double occupancy, long ageNanos) {
+    if (occupancy <= 1 || !isAnswering()) {
+      excessNanos = 0;
+      return false;
+    }
+    excessStart = excessNanos == 0 ? backlog : excessStart;
+    excessNanos += Timing.TICK_NANOS;
+    if (excessNanos < Timing.BACKLOG_GROWTH_NANOS || ageNanos < Timing.STALL_NANOS / 2) {
+      return false;
+    }
+    excessNanos = 0;
+    return backlog.commitCount() > MAX_STALL_OCCUPANCY * (BASE_LIMIT + recentAnswerCount)
+        || backlog.commitCount() > excessStart.commitCount() + BASE_LIMIT
+        || backlog.getCount() > excessStart.getCount() + BASE_LIMIT;
   }
 }

@@ -96,7 +96,8 @@ final class BatchSender {
     batch.latencyStartNanos = batch.sentAtNanos;
     int sentRequestCount = countSentRequests();
     batch.maxQueueingNanos = 2 * maxFirstTimeoutNanos;
-    batch.isSentUnderLoad = sentRequestCount > LeaderProbe.MAX_REQUEST_COUNT;
+    batch.isSentUnderLoad =
+        sentRequestCount > LeaderProbe.MAX_REQUEST_COUNT || requests.countWaitingCommits() > 0;
     LeaderProbe.Mode mode =
         probe.selectMode(sentRequestCount, health.getLatencyNanos(), batch.sentAtNanos);
     batch.isProbe = mode == LeaderProbe.Mode.PROBE;
@@ -132,7 +133,8 @@ final class BatchSender {
       List<Result> results = authenticator.verifyResults(batch, receipt, reply);
       requests.removeRequest(reply.getBatchDigest());
       recordReply(replicaIndex, batch);
-      health.recordRoundTrip(trip.leaderTimes());
+      requests.recordReceipt(receipt, results.size());
+      health.recordRoundTrip(trip.leaderTimes(), requests.countWaitingCommits() > 0);
       if (!Restores.awaitsAcceptance(receipt)) {
         // The operator can abandon an unsigned restore, which returns the group to a lower epoch.
         view.recordCertifiedEpoch(receipt.getEpoch());
@@ -210,16 +212,15 @@ final class BatchSender {
    */
   private void onLeaderRefusal(SentBatch batch, Refusal refusal) {
     if (refusal.getCode() == ErrorCode.RESOURCE_EXHAUSTED
-        && countSentRequests() >= MIN_OVERLOAD_REQUESTS) {
+        && countSentRequests() + requests.countWaitingCommits() >= MIN_OVERLOAD_REQUESTS) {
       batch.isRefused = true;
     } else {
       batch.switchToDirectRoute();
     }
   }
 
-  /** Includes the commits that wait for these requests, since they show the load too. */
   private int countSentRequests() {
-    int requestCount = requests.countWaitingCommits();
+    int requestCount = 0;
     for (PendingRequest request : requests.listRequests()) {
       requestCount += request instanceof SentBatch batch ? batch.submissions.size() : 0;
     }
@@ -236,7 +237,11 @@ final class BatchSender {
       health.suspectReplicas(ReplicaHealth.Duty.REPLY, 1 << leaderIndex);
     }
     if (batch.isProbe) {
-      probe.recordProbe(nowNanos - batch.sentAtNanos, health.getLatencyNanos(), nowNanos);
+      probe.recordProbe(
+          nowNanos - batch.sentAtNanos,
+          health.getLatencyNanos(),
+          health.getTargetDelayNanos(),
+          nowNanos);
     }
     health.recordLatency(nowNanos - batch.latencyStartNanos);
   }

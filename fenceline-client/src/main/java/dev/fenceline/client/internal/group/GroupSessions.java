@@ -80,9 +80,18 @@ public final class GroupSessions implements Endpoint {
     return lastMessageId.incrementAndGet();
   }
 
-  /** Counts a new decision or read against a group, or refuses it. Any thread may call this. */
+  /** Counts a new decision against a group, or refuses it. Any thread may call this. */
   public void admitCall(int group) {
-    if (!getAdmissionWindow(group).tryAdmit()) {
+    checkAdmission(group, getAdmissionWindow(group).tryAdmit());
+  }
+
+  /** Refuses a read whenever a decision would be refused. Any thread may call this. */
+  public void admitRead(int group) {
+    checkAdmission(group, getAdmissionWindow(group).hasRoom());
+  }
+
+  private void checkAdmission(int group, boolean isAdmitted) {
+    if (!isAdmitted) {
       throw new FencelineException(
           FencelineException.Code.RESOURCE_EXHAUSTED,
           outages.appendOutages(

@@ -52,10 +52,12 @@ final class LeaderProbe {
     return Mode.PROBE;
   }
 
-  void recordProbe(long latencyNanos, long smoothedLatencyNanos, long nowNanos) {
+  /** A probe is also fast if it meets the {@code targetNanos} that the other batches miss. */
+  void recordProbe(long latencyNanos, long smoothedLatencyNanos, long targetNanos, long nowNanos) {
     boolean isFast =
-        smoothedLatencyNanos >= slowLatencyNanos
-            && latencyNanos * FAST_PROBE_FACTOR < smoothedLatencyNanos;
+        (smoothedLatencyNanos >= slowLatencyNanos
+                && latencyNanos * FAST_PROBE_FACTOR < smoothedLatencyNanos)
+            || (latencyNanos < targetNanos && smoothedLatencyNanos > targetNanos);
     fastProbeCount = isFast ? fastProbeCount + 1 : 0;
     if (fastProbeCount >= REQUIRED_FAST_PROBE_COUNT) {
       broadcastEndNanos = nowNanos + Timing.BROADCAST_NANOS;

@@ -36,7 +36,9 @@ public final class ReplicaHealth {
   private int activeMask;
   private int stalledMask;
   private long latencyNanos;
+  private long lastLatencyNanos;
   private long roundTripNanos;
+  private long syncNanos;
   private long lastProgressNanos;
   private long lastCommitNanos;
   private long lastCommittedSendNanos;
@@ -169,15 +171,25 @@ public final class ReplicaHealth {
 
   /** The cap on {@code sampleNanos} keeps one stall from lengthening the timeouts for long. */
   void recordLatency(long sampleNanos) {
+    lastLatencyNanos = sampleNanos;
     latencyNanos +=
         (Math.min(sampleNanos, 2 * latencyNanos + Timing.TICK_NANOS) - latencyNanos) / 8;
   }
 
-  /** Takes the group's round trip from a leader's reply. It is unproven, so it is bounded. */
-  void recordRoundTrip(OrderTimes times) {
+  /**
+   * Takes the group's round trip and sync from a leader's reply. They are unproven, so they are
+   * bounded. A saturated group's round trip includes its queues, so it must not raise the limit on
+   * those while {@code hasWaitingCommits}.
+   */
+  void recordRoundTrip(OrderTimes times, boolean hasWaitingCommits) {
     if (times.getQuorumRoundTripUs() != 0) {
       roundTripNanos =
-          Math.min(RoundTrip.toNanos(times.getQuorumRoundTripUs()), Timing.MAX_ROUND_TRIP_NANOS);
+          Math.min(
+              RoundTrip.toNanos(times.getQuorumRoundTripUs()),
+              hasWaitingCommits && roundTripNanos != 0
+                  ? roundTripNanos
+                  : Timing.MAX_ROUND_TRIP_NANOS);
+      syncNanos = Math.min(RoundTrip.toNanos(times.getQuorumSyncUs()), Timing.MAX_SYNC_NANOS);
     }
   }
 
@@ -187,11 +199,20 @@ public final class ReplicaHealth {
   }
 
   /**
-   * Returns the part of a request's age that distance explains, beyond what the fixed limits on
-   * that age allow for. The slowest request, a launch, takes 4 round trips.
+   * Returns the part of a request's age that distance and slow disks explain, beyond what the fixed
+   * limits on that age allow for. The slowest request, a launch, takes 4 round trips.
    */
   long getDistanceNanos() {
-    return 4 * Math.max(0, roundTripNanos - Timing.LOCAL_ROUND_TRIP_NANOS);
+    return 4 * Math.max(0, roundTripNanos + syncNanos - Timing.LOCAL_ROUND_TRIP_NANOS);
+  }
+
+  long getTargetDelayNanos() {
+    return Timing.TARGET_DELAY_NANOS + getDistanceNanos();
+  }
+
+  /** Returns the mean latency, or the last batch's if that was longer. */
+  long getRecentLatencyNanos() {
+    return Math.max(latencyNanos, lastLatencyNanos);
   }
 
   void recordCommit(long sentAtNanos, long nowNanos) {
@@ -217,7 +238,7 @@ public final class ReplicaHealth {
         && ageNanos < Timing.QUORUM_TIMEOUT_NANOS + getRelayLatencyNanos();
   }
 
-  void recordProgress(long nowNanos) {
+  public void recordProgress(long nowNanos) {
     lastProgressNanos = nowNanos;
     isStalled = false;
   }

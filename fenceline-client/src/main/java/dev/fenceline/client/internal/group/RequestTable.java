@@ -3,6 +3,7 @@ package dev.fenceline.client.internal.group;
 import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.Quorums;
+import dev.fenceline.protocol.wire.Receipt;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,10 +78,14 @@ public final class RequestTable {
     requestsById.remove(id);
   }
 
-  /** Records that the group has completed {@code count} launches or ordered requests. */
-  public void recordAnswers(int count, long nowNanos) {
+  /** Records that the group has answered {@code count} ordered requests. */
+  void recordAnswers(int count, long nowNanos) {
     admission.recordAnswers(count);
     health.recordProgress(nowNanos);
+  }
+
+  void recordReceipt(Receipt receipt, int resultCount) {
+    commitWindow.recordReceipt(receipt, resultCount);
   }
 
   int countWaitingCommits() {
@@ -161,23 +166,23 @@ public final class RequestTable {
       bypassRoute(Route.RELAY);
       bypassRoute(Route.LEADER);
     }
-    int unansweredCount = countWaitingCommits();
-    long oldestAgeNanos = 0;
+    int launchCount = 0;
+    long batchAgeNanos = 0;
+    long launchAgeNanos = 0;
     long responsiveNanos = ticker.getResponsiveNanos();
-    boolean hasEarlierBatch = false;
+    int batchCount = 0;
     for (PendingRequest request : listRequests()) {
       long ageNanos = responsiveNanos - request.addedAtNanos;
       request.onTick(ageNanos);
       int count = request.countUnanswered();
-      if (count > 0) {
-        unansweredCount += count;
-        oldestAgeNanos = Math.max(oldestAgeNanos, ageNanos);
-      }
       boolean isQueued;
       if (request instanceof SentBatch batch) {
-        isQueued = batch.isQueued(hasEarlierBatch, ageNanos, nowNanos);
-        hasEarlierBatch = true;
+        isQueued = batch.isQueued(batchCount > 0, ageNanos, nowNanos);
+        batchCount++;
+        batchAgeNanos = Math.max(batchAgeNanos, count > 0 ? ageNanos : 0);
       } else {
+        launchCount += count;
+        launchAgeNanos = Math.max(launchAgeNanos, count > 0 ? ageNanos : 0);
         isQueued = request.isPacedByCommits() && health.explainsAge(ageNanos, nowNanos);
       }
       if (isQueued || responsiveNanos - request.retryAtNanos < 0) {
@@ -193,24 +198,19 @@ public final class RequestTable {
         retransmitRequest(request, nowNanos);
       }
     }
-    health.checkProgress(nowNanos, unansweredCount, oldestAgeNanos);
-    boolean hasWindow =
-        admission.updateWindow(
-            nowNanos,
-            unansweredCount,
-            computeDelayNanos(oldestAgeNanos - health.getDistanceNanos()),
-            health.getDistanceNanos());
-    return hasWindow || leaderBypassNanos != null || !requestsById.isEmpty();
-  }
-
-  /**
-   * Returns the age that the admission window sees. A waiting commit still needs a round, and
-   * counts as stalled as soon as its wait and that round together exceed the limit.
-   */
-  private long computeDelayNanos(long oldestAgeNanos) {
-    long waitNanos = commitWindow.getLongestWaitNanos();
-    long totalNanos = waitNanos + Math.min(oldestAgeNanos, health.getLatencyNanos());
-    return Math.max(oldestAgeNanos, totalNanos > Timing.STALL_NANOS ? totalNanos : waitNanos);
+    commitWindow.onTick(batchCount, batchAgeNanos, launchAgeNanos);
+    var backlog =
+        new AdmissionWindow.Backlog(
+            commitWindow.getWaiterCount() + commitWindow.getUnansweredCount(),
+            Math.max(batchAgeNanos, commitWindow.getLongestWaitNanos()),
+            launchCount,
+            launchAgeNanos);
+    health.checkProgress(nowNanos, backlog.getCount(), Math.max(batchAgeNanos, launchAgeNanos));
+    boolean hasWindow = admission.updateWindow(nowNanos, backlog, health.getDistanceNanos());
+    return hasWindow
+        || leaderBypassNanos != null
+        || !requestsById.isEmpty()
+        || backlog.getCount() > 0;
   }
 
   private void retransmitRequest(PendingRequest request, long nowNanos) {

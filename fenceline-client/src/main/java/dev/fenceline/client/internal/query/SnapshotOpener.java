@@ -68,7 +68,7 @@ public final class SnapshotOpener {
     Map<Integer, List<ScanSegment>> segmentsByGroup =
         segments.stream()
             .collect(Collectors.groupingBy(ScanSegment::group, TreeMap::new, Collectors.toList()));
-    segmentsByGroup.keySet().forEach(sessions::admitCall);
+    segmentsByGroup.keySet().forEach(sessions::admitRead);
     Map<Integer, CompletableFuture<TimestampProof>> times = new TreeMap<>();
     // A commit that has returned is then settled, so the clock has passed its timestamp.
     segmentsByGroup.forEach(

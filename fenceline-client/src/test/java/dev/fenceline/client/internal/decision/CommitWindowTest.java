@@ -15,12 +15,14 @@ import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.CandidateStatus;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Result;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class CommitWindowTest extends ScriptedTestBase {
-  private static final int LIMIT = CommitWindow.MIN_LIMIT;
+  private static final int LIMIT = CommitWindow.CREDIT;
 
   private int decisionCount;
 
@@ -33,10 +35,18 @@ final class CommitWindowTest extends ScriptedTestBase {
 
   @Test
   void sendsRetriesBeforeWaitingCommits() {
-    startCommits(LIMIT + 3, 0);
+    startCommits(4 * LIMIT, 0);
     answerRequests(home, attempt -> createReleased(attempt, ReleaseReason.CONTENDED));
-    assertThat(answerCommits()).isEqualTo(LIMIT);
-    assertThat(answerCommits()).isEqualTo(3);
+    List<String> names = new ArrayList<>();
+    answerRequests(
+        home,
+        attempt -> {
+          names.add(attempt.attempt().getDecision().getName());
+          return createCommitted(attempt, 0);
+        });
+    assertThat(names)
+        .hasSizeLessThan(4 * LIMIT)
+        .containsAll(IntStream.range(0, LIMIT).mapToObj(index -> "d" + index).toList());
   }
 
   @Test

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that the admission window refuses throws {@code RESOURCE_EXHAUSTED}, failing the test. */
 final class OutageAdmissionTest extends ScriptedTestBase {
@@ -61,9 +60,6 @@ final class OutageAdmissionTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Aborts bypass the admission window",
-      withExceptions = AssertionError.class)
   void refusesAbortsBeyondAFullWindow() {
     if (Stream.generate(this::abortDecision).limit(100).anyMatch(CompletableFuture::isDone)) {
       throw new IllegalStateException("an abort has ended although its group is silent");

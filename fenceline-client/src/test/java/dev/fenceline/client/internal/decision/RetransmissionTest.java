@@ -3,21 +3,16 @@ package dev.fenceline.client.internal.decision;
 import static dev.fenceline.client.internal.decision.ScriptedCluster.createBranch;
 import static dev.fenceline.client.internal.decision.ScriptedCluster.createCommitted;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
-import dev.fenceline.client.FencelineException;
-import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.LaunchReply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the client repeats and refuses while a group works through its queue. */
 final class RetransmissionTest extends ScriptedTestBase {
@@ -98,20 +93,6 @@ final class RetransmissionTest extends ScriptedTestBase {
     cluster.scheduler.advance(20);
     assertThat(takeFollowerLaunchIds()).isEmpty();
     assertThat(remote.takeBatches(LEADER_INDEX)).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"10, false", "700, true"})
-  void countsTheRoundThatAWaitingCommitStillNeeds(int latencyMs, boolean isRefusalExpected) {
-    raiseCommitLatency(latencyMs);
-    for (int count = 0; count < 2 * CommitWindow.MIN_LIMIT; count++) {
-      assertThat(startCommit(createId(), createBranch("a", 0))).isNotDone();
-    }
-    cluster.scheduler.advance(1100);
-
-    Throwable refusal =
-        catchThrowable(() -> client.launch(createId(), List.of(createBranch("a", 0))));
-    assertThat(refusal instanceof FencelineException).isEqualTo(isRefusalExpected);
   }
 
   /** Commits sequentially until the home group's mean latency is near {@code latencyMs}. */
