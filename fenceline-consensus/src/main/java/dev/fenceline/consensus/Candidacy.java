@@ -18,10 +18,7 @@ final class Candidacy {
   private static final long HANDOVER_DECLINE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** A host is starved from this share of stolen time, until it has fallen to half. */
-  private static final int STARVED_STOLEN_PERCENT = 20;
-
-  /** A peer is a better leader if its share is lower by this factor. */
-  private static final int BETTER_HOST_FACTOR = 3;
+  private static final int STARVED_STOLEN_PERCENT = 30;
 
   private final NodeContext context;
   private boolean isHostStarved;
@@ -39,7 +36,7 @@ final class Candidacy {
   void onTick() {
     isHostStarved =
         context.getStolenPercent() >= STARVED_STOLEN_PERCENT / (isHostStarved ? 2 : 1)
-            && (isHostStarved || context.peers.stream().anyMatch(this::hasBetterHost));
+            && (isHostStarved || countBetterHosts() >= Quorums.QUORUM - 1);
     if (!isLinkSlow()) {
       lastFastLinkNanos = context.timeouts.getActiveNanos();
     }
@@ -65,12 +62,11 @@ final class Candidacy {
         : null;
   }
 
-  /** A liar's claim can move the leadership only off a host that is starved by its own measure. */
-  private boolean hasBetterHost(Peer peer) {
-    return context.ranking.isAvailable(peer.index)
-        && context.ranking.countHostReplicas(peer.index)
-            <= context.ranking.countHostReplicas(context.ownIndex)
-        && BETTER_HOST_FACTOR * peer.claimedStolenPercent <= context.getStolenPercent();
+  private long countBetterHosts() {
+    return context.peers.stream()
+        .filter(peer -> context.ranking.isAvailable(peer.index))
+        .filter(peer -> 2 * peer.claimedStolenPercent <= context.getStolenPercent())
+        .count();
   }
 
   /**

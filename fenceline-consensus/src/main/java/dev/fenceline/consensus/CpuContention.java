@@ -19,7 +19,8 @@ final class CpuContention {
   /** It falls below this share, times the next lower multiple. That at most doubles the share. */
   private static final int FALLING_WAIT_PERCENT = 5;
 
-  private static final int STOLEN_SMOOTHING_SAMPLES = 10;
+  /** A shorter mean does not predict the next minutes, and so rotates the leadership. */
+  private static final int STOLEN_SMOOTHING_SAMPLES = 120;
 
   /** A host that is idle for less loses time to its own CPU quota, as any other host would. */
   private static final int MIN_IDLE_PERCENT = 10;

@@ -103,10 +103,6 @@ final class LeaderRanking {
     return members[index].isAvailable;
   }
 
-  long countHostReplicas(int index) {
-    return members[index].hostReplicaCount;
-  }
-
   void onTick() {
     for (Member member : members) {
       member.isAvailable &= !isDown(member);

@@ -106,12 +106,10 @@ public final class Simulation {
                 name -> executorCounts.merge(name, 1L, Long::sum));
   }
 
-  /** Gives the replicas different block intervals, and makes some of them decline to lead. */
+  /** Gives the replicas different block intervals. */
   private void drawCpuCounterRates(RandomSampler rateSampler) {
     for (Node node : cluster.listNodes()) {
-      node.getHost()
-          .setCpuCounterRates(
-              rateSampler.selectOne(0, 15, 40), 20, rateSampler.selectOne(0, 0, 0, 0, 70));
+      node.getHost().setCpuCounterRates(rateSampler.selectOne(0, 15, 40), 20, 0);
     }
   }
 

@@ -57,20 +57,20 @@ final class CpuContentionScenarioTest {
 
   @Test
   void movesTheLeadershipOffAStarvedHostUntilThatRecovers() {
-    DecisionLoad load = startLoad(ProtocolVersion.LATEST, 10, 230);
-    getHost(load, 0).setCpuCounterRates(0, 40, 24);
-    load.runUntil(10);
+    DecisionLoad load = startLoad(ProtocolVersion.LATEST, 3, 340);
+    getHost(load, 0).setCpuCounterRates(0, 40, 30);
+    load.runUntil(40);
+    assertThat(load.listEpochCauses(0)).isEmpty();
+    load.runUntil(70);
     assertThat(load.listEpochCauses(0))
         .contains("epoch=1: the hypervisor takes the leader's CPU time");
-    long epoch = load.cluster.getEpoch(0);
 
-    getHost(load, 0).setCpuCounterRates(0, 70, 4);
-    load.runUntil(100);
-    assertThat(load.cluster.getEpoch(0)).isEqualTo(epoch);
-    assertThat(getLeaderIndex(load)).isOne();
+    getHost(load, 0).setCpuCounterRates(0, 70, 5);
+    load.runUntil(200);
+    assertThat(load.cluster.getEpoch(0)).isOne();
 
-    getHost(load, 0).setCpuCounterRates(0, 70, 1);
-    load.runUntil(240);
+    getHost(load, 0).setCpuCounterRates(0, 70, 0);
+    load.runUntil(350);
     assertThat(getLeaderIndex(load)).isZero();
     assertThat(load.listSamples(_ -> true)).allMatch(sample -> sample.getCommitSeconds() < 0.5);
   }
@@ -78,19 +78,19 @@ final class CpuContentionScenarioTest {
   @ParameterizedTest
   @CsvSource({
     // Below the threshold, a saturated host, peers that are hardly better, and an earlier version.
-    "V5, 40, 10, 0",
-    "V5, 5, 40, 0",
-    "V5, 40, 24, 12",
-    "V4, 40, 24, 0"
+    "V5, 40, 17, 0",
+    "V5, 5, 60, 0",
+    "V5, 40, 30, 16",
+    "V4, 40, 30, 0"
   })
   void keepsTheLeader(
       ProtocolVersion version, int idlePercent, int stolenPercent, int peersStolenPercent) {
-    DecisionLoad load = startLoad(version, 10, 30);
+    DecisionLoad load = startLoad(version, 3, 100);
     for (int index = 0; index < 7; index++) {
       getHost(load, index)
           .setCpuCounterRates(0, idlePercent, index == 0 ? stolenPercent : peersStolenPercent);
     }
-    load.runUntil(30);
+    load.runUntil(100);
 
     assertThat(load.listEpochCauses(0)).isEmpty();
   }
