@@ -80,7 +80,7 @@ final class CpuContentionScenarioTest {
     // Below the threshold, a saturated host, peers that are hardly better, and an earlier version.
     "V5, 40, 17, 0",
     "V5, 5, 60, 0",
-    "V5, 40, 30, 16",
+    "V5, 40, 30, 20",
     "V4, 40, 30, 0"
   })
   void keepsTheLeader(
