@@ -23,5 +23,7 @@ before or after the acceptance. After the halt, `backup --allow-lost-votes` and 
 It ends with 5 marked replicas in the restart epoch, and its control commits. A second model-run fixer found no small sound fix. It considered ignoring the proofs of a restore that has no operator signature.
 The epoch certificate and the prepare votes carry no receipt, so the originals would still enter the restart epoch, and sign in it a second time without their first votes.
 The first blocks of an accepted restore are unsigned too. The mark is what keeps these disks from contradicting their votes, so the halt is the safe result, and a second restore ends it.
+A third model-run fixer considered a restored replica that stays silent towards older disks. The 6 originals would then commit, but their input is the same if the restore was accepted
+on other hosts while that replica was down. They would continue a lost history in a case that now stops.
 
 **Cost.** Giving up takes a backup, a restore and an acceptance. Nothing stops an operator who deletes the files, or original directories on hosts that lack them.
