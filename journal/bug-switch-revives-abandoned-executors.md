@@ -8,7 +8,7 @@ Found by a model-run tester, on real processes, in the first version of [the one
 | A first start repeated the commands of a subscriber that was revoked before the switch. | Version 4 deletes its acknowledgement. | If the log shows such a removal, the switch counts as its acknowledgement. | `skipsTheCommandsOfASubscriberThatWasRevokedBeforeTheSwitch` |
 | The switch deposed a healthy instance, and its standby started a crane's next command beside the running one. | Each merge ended the epoch, even one with an abandoned state. So did the hold in a move's target. | A merge keeps an instance that is ahead of the other states. A hold only stops new claims. | `keepsTheActiveInstanceAcrossTheSwitchBesideAnAbandonedStateAndASubscriber`, `stopsTargetAfterRestoreOfSourceOnlyIfTheSealIsLost` |
 | A `PENDING` command that never ran read `EXECUTED` once the executor dropped its filter. | The finished cursor was reached under the other scope. | A change of scope marks the pending blocks as skipped. | `reportsAPendingCommandAsUnknownAfterAChangeOfScope` |
-| After an executor was split by filters, a resource's fencing token went down. | Each state counted its own epochs. | A takeover exceeds the epochs of all states. | `refusesAFilterBesideAnUnfilteredExecutorUntilThatHasOne` |
+| After an executor was split by filters, a resource's fencing token went down. | Each state counted its own epochs. | A takeover exceeds the epochs of all states. | `holdsAFilterBesideAnUnfilteredExecutorUntilThatHasOne` |
 
 - **Rejected, by reasoning:** deleting the abandoned states at the switch. A standby would then repeat their claims, with a lower fencing token.
 - **Cost:** beside a subscriber that only reads, the commands between the revocation of the last instance and the start of the next become `UNKNOWN`.

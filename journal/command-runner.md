@@ -12,7 +12,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | question | rejected | chosen |
 | --- | --- | --- |
 | How do two executors exclude each other? | Only a row for each claimed command. It doubles the writes, and a new instance would have to try each command since the finished cursor, in order. | One permanent state for all unfiltered executors. An update declares its scope, and the two kinds refuse each other. Only filtered executors also write such a row. |
-| How does a group change from one kind to the other? | Never, as first designed. | A takeover sets the scope of its own state, and an unfiltered executor merges the states whose instances are all gone. |
+| How does a group change from one kind to the other? | Never, as first designed. | At first, a takeover set the scope of its own state. [That was replaced](executor-scopes.md). |
 | How does the group learn the roles? | From the ports in the cluster file, which an edit can change. | The switch lists the shards, and later changes carry the port. |
 | What does a first start skip? | Inheriting those commands as claims, as first designed. It sends a report for each, and turns the ledger's earlier `EXECUTED` into `UNKNOWN`. | A range of blocks in the group's state, which begins where the ledger's answers end. |
 | Where is the confirmation after a restore? | A step of the restored group. A second restore loses it, and a move's target never sees it. | A change in the membership log. Each group derives its hold from the log's order, so a restore before the switch holds nothing. |

@@ -95,7 +95,10 @@ final class SharedConsumerStartTest {
     long firstSequence = getSequence();
     setGroups(0, 1);
     submitUpdate(
-        FailoverUpdate.newBuilder().setAction(FailoverAction.FAILOVER_TAKE_OVER).setInstanceId(7));
+        FailoverUpdate.newBuilder()
+            .setAction(FailoverAction.FAILOVER_TAKE_OVER)
+            .setInstanceId(7)
+            .setRevision(submitUpdate(FailoverUpdate.newBuilder()).getRevision()));
     setGroups(1);
     if (isPruned) {
       pruneCurrentBlocks();

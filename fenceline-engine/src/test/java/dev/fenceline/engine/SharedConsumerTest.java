@@ -90,10 +90,10 @@ final class SharedConsumerTest {
   }
 
   @Test
-  void refusesAFilterBesideAnUnfilteredExecutorUntilThatHasOne() {
+  void holdsAFilterBesideAnUnfilteredExecutorUntilThatHasOne() {
     addApplications(2, 3);
     takeOver(2, createUnfiltered(2));
-    assertRefused(3, createFiltered(3), ReasonCode.UNFILTERED_EXECUTOR_EXISTS);
+    assertWaitsFor(2, 3, createFiltered(3));
 
     FailoverState narrowed = takeOver(2, createFiltered(2));
 
@@ -103,16 +103,64 @@ final class SharedConsumerTest {
   }
 
   @Test
-  void refusesAnUnfilteredExecutorUntilTheFilteredOnesAreRevoked() {
+  void holdsAnUnfilteredExecutorUntilTheFilteredOnesAreRevoked() {
     addApplications(2, 3);
     takeOver(2, createFiltered(2));
-    commitCommand();
-    long claimedCursor = advance(2, createFiltered(2), /* finishes= */ false).getClaimedCursor();
-    assertRefused(3, createUnfiltered(3), ReasonCode.FILTERED_EXECUTOR_EXISTS);
+    DecisionKey claimed = commitCommand();
+    long claimedCursor = claimCommand(2, createFiltered(2), claimed).getClaimedCursor();
 
+    assertWaitsFor(2, 3, createUnfiltered(3));
     revokeConsumer(2);
 
-    assertThat(takeOver(3, createUnfiltered(3)).getInheritedCursor()).isEqualTo(claimedCursor);
+    assertThat(takeOver(3, createUnfiltered(3)).getNamedCursor()).isEqualTo(claimedCursor);
+    assertThat(claimCommand(3, createUnfiltered(3), claimed).getDeniedCursorsCount()).isOne();
+  }
+
+  @Test
+  void deniesTheClaimOfAnEarlierStateWithTheSameIndex() {
+    addApplications(2);
+    takeOver(2, createFiltered(2));
+    DecisionKey claimed = commitCommand();
+    claimCommand(2, createFiltered(2), claimed);
+
+    takeOver(2, createUnfiltered(2));
+    takeOver(2, createFiltered(2));
+
+    assertThat(claimCommand(2, createFiltered(2), claimed).getDeniedCursorsCount()).isOne();
+  }
+
+  @Test
+  void skipsWhatASubscriberHasAcknowledgedWhenAnExecutorDropsItsFilter() {
+    addApplications(2, 3);
+    takeOver(2, createFiltered(2));
+    DecisionKey acknowledged = commitCommand();
+    long commandCursor = CommandCursors.createBlockEnd(getSequence());
+    getGroup().acknowledgeBlocks(3);
+
+    assertThat(takeOver(2, createUnfiltered(2)).getInheritedCursor()).isEqualTo(commandCursor);
+    assertThat(lookUp(acknowledged)).isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
+  @Test
+  void ignoresTheReplayOfAnEarlierScope() {
+    addApplications(2);
+    long revision = takeOver(2, createUnfiltered(2)).getRevision();
+    FailoverState filtered = takeOver(2, createFiltered(2));
+
+    assertThat(readState(2, createUnfiltered(2).toBuilder().setRevision(revision).build()))
+        .isEqualTo(filtered);
+  }
+
+  @Test
+  void startsAFilterAfterTheClaimsOfVersion4() {
+    createCluster(ProtocolVersion.V4);
+    addApplications(2, 3);
+    takeOver(2, createUndeclared(2));
+    commitCommand();
+    long claimedCursor = advance(2, createUndeclared(2), /* finishes= */ false).getClaimedCursor();
+    switchVersion();
+
+    assertThat(takeOver(3, createFiltered(3)).getInheritedCursor()).isEqualTo(claimedCursor);
   }
 
   @Test
@@ -388,7 +436,12 @@ final class SharedConsumerTest {
 
     FailoverState state = readState(3, createUnfiltered(3));
 
-    assertThat(state.toBuilder().clearScope().setRevision(active.getRevision()).build())
+    assertThat(
+            state.toBuilder()
+                .clearScope()
+                .clearClaimantId()
+                .setRevision(active.getRevision())
+                .build())
         .isEqualTo(active);
   }
 
@@ -417,32 +470,71 @@ final class SharedConsumerTest {
     addApplications(2, 3);
     takeOver(2, createUnfiltered(2));
     readState(3, createUnfiltered(2));
-    takeOver(2, createFiltered(2));
+    assertWaitsFor(3, 2, createFiltered(2));
+
     DecisionKey command = commitCommand();
     long commandCursor = CommandCursors.createBlockEnd(getSequence());
-    advance(2, createFiltered(2), /* finishes= */ true);
-    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+    getGroup().acknowledgeBlocks(3);
 
     assertThat(takeOver(3, createFiltered(3)).getClaimedCursor()).isLessThan(commandCursor);
+    advance(3, createFiltered(3), /* finishes= */ true);
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+    assertThat(takeOver(2, createFiltered(2)).getClaimedCursor()).isLessThan(commandCursor);
+  }
+
+  @Test
+  void keepsAnUnselectedCommandPendingForAnUnfilteredExecutorThatWaits() {
+    addApplications(2, 3);
+    takeOver(2, createFiltered(2));
+    assertWaitsFor(2, 3, createUnfiltered(3));
+
+    DecisionKey command = commitCommand();
+    advance(2, createFiltered(2), /* finishes= */ true);
+
     assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
   }
 
+  @Test
+  void admitsASecondUnfilteredInstanceBeforeTheTakeover() {
+    addApplications(2, 3, 4);
+    takeOver(2, createFiltered(2));
+    revokeConsumer(2);
+    readState(3, createUnfiltered(3));
+
+    assertThat(readState(4, createUnfiltered(3)).getScope()).isEqualTo(CommandScope.SCOPE_ALL);
+  }
+
   @Nested
-  final class RevokedFilter {
+  final class StoppedInstance {
+    private long commandCursor;
+
     @BeforeEach
-    void startFirstUnfilteredInstance() {
-      addApplications(2, 3, 4);
+    void commitBesideAFilteredExecutor() {
+      addApplications(2, 3);
       takeOver(2, createFiltered(2));
-      revokeConsumer(2);
-      readState(3, createUnfiltered(3));
+      commitCommand();
+      commandCursor = CommandCursors.createBlockEnd(getSequence());
     }
 
     @Test
     @ExpectedToFail(
-        value = "The scope stays filtered until the first instance takes over",
+        value = "A subscriber that runs commands acknowledges like one that only reads",
         withExceptions = AssertionError.class)
-    void admitsASecondUnfilteredInstanceBeforeTheTakeover() {
-      assertThat(submitUpdate(4, createUnfiltered(3)).hasFailover()).isTrue();
+    void skipsWhatASubscriberHasRunWhileTheInstanceWasAMember() {
+      getGroup().acknowledgeBlocks(3);
+
+      assertThat(takeOver(2, createFiltered(2)).getInheritedCursor()).isEqualTo(commandCursor);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "The group cannot see that a filter has become narrower",
+        withExceptions = AssertionError.class)
+    void keepsACommandForAStandbyThatLeavesAFilteredExecutor() {
+      readState(3, createFiltered(2));
+      advance(2, createFiltered(2), /* finishes= */ true);
+
+      assertThat(takeOver(3, createFiltered(3)).getInheritedCursor()).isLessThan(commandCursor);
     }
   }
 
@@ -534,7 +626,9 @@ final class SharedConsumerTest {
         .build();
   }
 
+  /** The first read only gets the revision with which the second can change the scope. */
   private FailoverState takeOver(int sender, FailoverUpdate read) {
+    applyAction(sender, read, read.toBuilder());
     return applyAction(sender, read, read.toBuilder().setAction(FailoverAction.FAILOVER_TAKE_OVER));
   }
 
@@ -548,6 +642,25 @@ final class SharedConsumerTest {
             .setAction(FailoverAction.FAILOVER_ADVANCE)
             .setClaimedCursor(cursor)
             .setFinishedCursor(finishes ? cursor : 0));
+  }
+
+  private FailoverState claimCommand(int sender, FailoverUpdate read, DecisionKey decision) {
+    long cursor = CommandCursors.createBlockEnd(getSequence());
+    FailoverUpdate.Builder update =
+        read.toBuilder().setAction(FailoverAction.FAILOVER_ADVANCE).setClaimedCursor(cursor);
+    update
+        .addClaimsBuilder()
+        .setCursor(cursor)
+        .setCommand(
+            readReports(decision).getFirst().toBuilder().setState(CommandState.COMMAND_UNKNOWN));
+    return applyAction(sender, read, update);
+  }
+
+  private void assertWaitsFor(int expectedConsumer, int sender, FailoverUpdate read) {
+    FailoverState state = readState(sender, read);
+    assertThat(takeOver(sender, read)).isEqualTo(state);
+    assertThat(submitUpdate(sender, read).getFailover().getConflictingConsumer())
+        .isEqualTo(expectedConsumer);
   }
 
   private FailoverState applyAction(

@@ -19,6 +19,11 @@ public final class CommandCursors {
     return createCursor(sequence + 1, 0) - 1;
   }
 
+  /** Returns the last block that {@code cursor} covers at least in part. */
+  public static long getSequence(long cursor) {
+    return cursor >> INDEX_BITS;
+  }
+
   /** Returns the last block that {@code cursor} covers completely. */
   public static long getCoveredSequence(long cursor) {
     return Math.max(0, ((cursor + 1) >> INDEX_BITS) - 1);

@@ -1,6 +1,7 @@
 package dev.fenceline.admin.restore;
 
 import dev.fenceline.protocol.CommandCursors;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
@@ -28,7 +29,18 @@ final class RecordedExecutors {
   }
 
   void addResult(Result result) {
-    findState(result).ifPresent(state -> lastStates.put(state.getSharedConsumer(), state));
+    findState(result).ifPresent(this::addState);
+  }
+
+  /** An unfiltered state replaces the others, and is replaced by any other. */
+  private void addState(FailoverState state) {
+    lastStates
+        .values()
+        .removeIf(
+            other ->
+                state.getScope() == CommandScope.SCOPE_ALL
+                    || other.getScope() == CommandScope.SCOPE_ALL);
+    lastStates.put(state.getSharedConsumer(), state);
   }
 
   List<RestoreRequest.Builder> createSteps() {

@@ -17,6 +17,7 @@ import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Request;
+import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,25 @@ class RestoredExecutorTest extends RecoveryTestBase {
     assertThat(retryTakeover().getState().getInstanceId()).isOne();
   }
 
+  /** No instance would ever advance that state, so commands would stay pending. */
+  @Test
+  void reinstatesNoStateThatASplitHasReplaced() {
+    var executors = new RecordedExecutors();
+    for (CommandScope scope : List.of(CommandScope.SCOPE_ALL, CommandScope.SCOPE_FILTERED)) {
+      Result.Builder result = Result.newBuilder();
+      result
+          .getFailoverBuilder()
+          .getStateBuilder()
+          .setScope(scope)
+          .setSharedConsumer(scope.getNumber());
+      executors.addResult(result.build());
+    }
+
+    assertThat(executors.createSteps())
+        .extracting(step -> step.getReinstateConsumer().getSharedConsumer())
+        .containsExactly(CommandScope.SCOPE_FILTERED_VALUE);
+  }
+
   private FailoverResult retryTakeover() {
     FailoverUpdate.Builder update = createUpdate(APPLICATION.index());
     FailoverState state = submitUpdate(APPLICATION, update).getState();
@@ -110,8 +130,10 @@ class RestoredExecutorTest extends RecoveryTestBase {
   }
 
   private void takeOver(Principal sender, int sharedConsumer) {
-    FailoverUpdate.Builder update =
-        createUpdate(sharedConsumer).setAction(FailoverAction.FAILOVER_TAKE_OVER);
+    FailoverUpdate.Builder update = createUpdate(sharedConsumer);
+    update
+        .setRevision(submitUpdate(sender, update).getState().getRevision())
+        .setAction(FailoverAction.FAILOVER_TAKE_OVER);
     assertThat(submitUpdate(sender, update).getState().getEpoch()).isOne();
   }
 

@@ -167,7 +167,9 @@ final class EpochClaims {
   /** Returns whether the claim is new. The group cannot see a filter, so it gets each command. */
   private static boolean addClaim(FailoverUpdate.Builder update, FailoverState state, Entry entry) {
     boolean isNew = entry.phase == Phase.UNCLAIMED;
-    if (isNew && state.getScope() == CommandScope.SCOPE_FILTERED) {
+    if (isNew
+        && (state.getScope() == CommandScope.SCOPE_FILTERED
+            || entry.cursor <= state.getNamedCursor())) {
       update
           .addClaimsBuilder()
           .setCursor(entry.cursor)

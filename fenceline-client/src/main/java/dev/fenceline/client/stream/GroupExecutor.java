@@ -50,13 +50,6 @@ final class GroupExecutor {
   /** Acknowledged blocks are delivered again, since the group's cursors decide what runs. */
   private static final StreamMode MODE = new StreamMode(true, Long.MAX_VALUE, Long.MAX_VALUE);
 
-  /** These refusals concern one group, and end if its other executors change. */
-  private static final Set<ReasonCode> CONFLICT_REASONS =
-      Set.of(
-          ReasonCode.SHARED_CONSUMER_UNKNOWN,
-          ReasonCode.UNFILTERED_EXECUTOR_EXISTS,
-          ReasonCode.FILTERED_EXECUTOR_EXISTS);
-
   final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Environment environment;
   private final StreamConsumer streams;
@@ -92,6 +85,9 @@ final class GroupExecutor {
   /** Whether the last own result follows the end of the last subscription. */
   private boolean isStateCurrent;
 
+  /** Whether the last own result has this instance's scope, which the group has then recorded. */
+  private boolean isAdmitted;
+
   private boolean isClosing;
   private boolean hasConflict;
   private String refusalMessage = "";
@@ -122,7 +118,7 @@ final class GroupExecutor {
     return status;
   }
 
-  /** Returns whether the group has refused this instance's shared consumer or filter. */
+  /** Returns whether the group has refused this instance's shared consumer. */
   boolean hasConflict() {
     return hasConflict;
   }
@@ -175,6 +171,11 @@ final class GroupExecutor {
       return;
     }
     FailoverState state = role.findState();
+    if (state != null && hasScope(state) && state.getScope() != getScope()) {
+      // Its cursors say nothing about this instance's commands.
+      endSubscription();
+      state = null;
+    }
     if (state != null && mayHaveLostCommands(state)) {
       terminate(
           new DeliveryException(
@@ -204,6 +205,10 @@ final class GroupExecutor {
 
   private boolean declaresScope() {
     return environment.config().getProtocolVersion().replicatesConsumerRoles();
+  }
+
+  private CommandScope getScope() {
+    return options.hasResourceFilter() ? CommandScope.SCOPE_FILTERED : CommandScope.SCOPE_ALL;
   }
 
   /** Returns whether the group has produced {@code state} under protocol version 5 or later. */
@@ -386,7 +391,7 @@ final class GroupExecutor {
 
   private void sendUpdateIfDue(@Nullable FailoverState state) {
     FailoverUpdate.Builder update;
-    if (state == null || !isStateCurrent || (declaresScope() && !hasScope(state))) {
+    if (state == null || !isStateCurrent || (declaresScope() && !isAdmitted)) {
       update = role.startUpdate(FailoverAction.FAILOVER_READ);
     } else if (claims != null) {
       update = createAdvance(claims, state);
@@ -437,8 +442,7 @@ final class GroupExecutor {
   private void sendUpdate(FailoverUpdate.Builder update) {
     reports.fillUpdate(update);
     if (declaresScope()) {
-      update.setScope(
-          options.hasResourceFilter() ? CommandScope.SCOPE_FILTERED : CommandScope.SCOPE_ALL);
+      update.setScope(getScope());
     }
     sendTimeMs = role.getTimeMs();
     pendingUpdate = streams.getFailoverChannel().submitUpdate(group, update.build());
@@ -461,8 +465,22 @@ final class GroupExecutor {
     role.onOwnResult(state);
     hasConflict = false;
     isStateCurrent = true;
+    isAdmitted = state.getScope() == getScope();
+    String previousMessage = refusalMessage;
     refusalMessage = "";
     reports.completeBatch();
+    if (result.hasConflictingConsumer()) {
+      refusalMessage =
+          "consumer=%d last ran an executor %s a resource filter, and a group's executors all need one or none; restart it or this instance, or run `fenceline member revoke` if it is gone"
+              .formatted(
+                  result.getConflictingConsumer(),
+                  options.hasResourceFilter() ? "without" : "with");
+      if (!refusalMessage.equals(previousMessage)) {
+        LOGGER.warn("This instance waits in group={}: {}", group, refusalMessage);
+      }
+      retryTimeMs = role.getTimeMs() + RETRY_INTERVAL_MS;
+      return;
+    }
     if (result.hasUnreconciledGroup()) {
       refusalMessage =
           "a restore may have lost commands that have run; reconcile the equipment, then run `fenceline group accept-restore --group %d --commands-reconciled`"
@@ -487,7 +505,7 @@ final class GroupExecutor {
     ErrorCode code = refusal.getRefusal().getCode();
     var failure =
         new DeliveryException(DeliveryException.Code.PERMISSION_DENIED, group, refusalMessage);
-    if (CONFLICT_REASONS.contains(refusal.getReason().getCode())) {
+    if (refusal.getReason().getCode() == ReasonCode.SHARED_CONSUMER_UNKNOWN) {
       if (!hasConflict) {
         LOGGER.error("This instance runs no command in group={}: {}", group, refusalMessage);
       }

@@ -1,17 +1,24 @@
 package dev.fenceline.engine.group;
 
+import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.wire.BlockRange;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.ConsumerJoin;
 import dev.fenceline.protocol.wire.ExecutorInstance;
 import dev.fenceline.protocol.wire.FailoverRow;
+import dev.fenceline.protocol.wire.FailoverState;
+import dev.fenceline.protocol.wire.FailoverStateOrBuilder;
+import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.MemberChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The consumers of a group that are no ledger shards, and the blocks whose commands they may have
@@ -68,37 +75,48 @@ final class Applications {
     instances.remove(consumer);
   }
 
-  void recordInstance(int consumer, int sharedConsumer) {
+  void recordInstance(int consumer, FailoverUpdate update) {
     endSubscription(consumer);
     instances.put(
         consumer,
         ExecutorInstance.newBuilder()
             .setConsumer(consumer)
-            .setSharedConsumer(sharedConsumer)
+            .setSharedConsumer(update.getSharedConsumer())
+            .setScope(update.getScope())
             .build());
   }
 
-  /**
-   * Makes the other instances subscribers until their next update. Each may return with a filter of
-   * its own, and then needs the commands since its last acknowledgement.
-   */
-  void removeInstancesBesides(int consumer) {
-    instances.keySet().retainAll(List.of(consumer));
+  /** No later first start runs a command that {@code state} may have claimed without a name. */
+  void recordUnnamedClaims(FailoverState state) {
+    if (state.getScope() != CommandScope.SCOPE_FILTERED) {
+      formerSubscriberSequence =
+          Math.max(formerSubscriberSequence, CommandCursors.getSequence(state.getClaimedCursor()));
+    }
   }
 
-  /** No later first start runs a command through {@code sequence}. */
-  void recordUnfilteredClaims(long sequence) {
-    formerSubscriberSequence = Math.max(formerSubscriberSequence, sequence);
+  boolean hasDeclared(int consumer) {
+    return instances.containsKey(consumer);
   }
 
-  boolean isInstance(int consumer, int sharedConsumer) {
-    ExecutorInstance instance = instances.get(consumer);
-    return instance != null && instance.getSharedConsumer() == sharedConsumer;
+  List<Integer> listInstances(FailoverStateOrBuilder state) {
+    return streamInstances(state.getScope())
+        .filter(
+            instance ->
+                state.getScope() == CommandScope.SCOPE_ALL
+                    || instance.getSharedConsumer() == state.getSharedConsumer())
+        .map(ExecutorInstance::getConsumer)
+        .toList();
   }
 
-  boolean hasInstanceBesides(int sharedConsumer, int excludedConsumer) {
-    return instances.keySet().stream()
-        .anyMatch(consumer -> consumer != excludedConsumer && isInstance(consumer, sharedConsumer));
+  Optional<Integer> findInstanceBesides(CommandScope scope, int excludedConsumer) {
+    return streamInstances(scope)
+        .map(ExecutorInstance::getConsumer)
+        .filter(consumer -> consumer != excludedConsumer)
+        .findFirst();
+  }
+
+  List<Integer> listSharedConsumers() {
+    return instances.values().stream().map(ExecutorInstance::getSharedConsumer).distinct().toList();
   }
 
   /** Returns the last block before {@code consumer} joined the group, or 0 without a record. */
@@ -175,6 +193,10 @@ final class Applications {
         .anyMatch(
             range ->
                 sequence > range.getPrecedingSequence() && sequence <= range.getLastSequence());
+  }
+
+  private Stream<ExecutorInstance> streamInstances(CommandScope scope) {
+    return instances.values().stream().filter(instance -> instance.getScope() == scope);
   }
 
   private void endSubscription(int consumer) {

@@ -10,8 +10,10 @@ import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.CommandReport;
 import dev.fenceline.protocol.wire.CommandReportOrBuilder;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.FailoverStateOrBuilder;
 import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,18 +76,19 @@ public final class CommandReports {
   }
 
   /**
-   * Returns false if {@code command} has a report, or another shared consumer has claimed it. Until
-   * the report, its row has {@code COMMAND_PENDING} and the index of the shared consumer.
+   * Returns false if {@code command} has a report, or another state has claimed it. Until the
+   * report, its row has {@code COMMAND_PENDING} and the {@code claimant_id} of {@code state}.
    */
-  boolean tryClaim(int sharedConsumer, CommandReport command) {
+  boolean tryClaim(FailoverStateOrBuilder state, CommandReport command) {
     group.budget.addCost(BlockBudget.PAGE_COST);
     if (!isRetained(command)) {
-      return true;
+      // It has no row. An unfiltered state names only commands that another may have started.
+      return state.getScope() == CommandScope.SCOPE_FILTERED;
     }
     CommandReport claim =
         CommandReport.newBuilder()
             .setState(CommandState.COMMAND_PENDING)
-            .setConsumer(sharedConsumer)
+            .setConsumer(state.getClaimantId())
             .build();
     CommandReport stored = findRow(command);
     if (stored == null) {

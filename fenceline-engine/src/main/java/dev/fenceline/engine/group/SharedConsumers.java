@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Orders which instance of each shared consumer is active, and which commands it has claimed. It
@@ -63,22 +64,21 @@ public final class SharedConsumers {
     checkUpdate(sender, update);
     boolean isScoped = hasScope(update);
     FailoverState.Builder state =
-        isScoped
-            ? loadScopedState(sender.index(), update)
-            : loadState(update.getSharedConsumer(), update.getSharedConsumer());
-    restartIfAbandoned(sender, update, state);
-    boolean isSameHistory = update.getRestartEpoch() == state.getRestartEpoch();
-    if (isSameHistory && update.getRevision() == state.getRevision()) {
+        isScoped ? admitInstance(sender.index(), update) : loadUnscopedState(sender, update);
+    boolean isAdmitted = !isScoped || state.getScope() == update.getScope();
+    if (isAdmitted && isCurrent(update, state)) {
       applyAction(sender, update, state);
     }
     FailoverResult.Builder reply = FailoverResult.newBuilder();
-    if (isScoped) {
-      declareScope(sender, update, state);
-      applications.recordInstance(sender.index(), state.getSharedConsumer());
+    if (!isAdmitted) {
+      applications
+          .findInstanceBesides(state.getScope(), sender.index())
+          .ifPresent(reply::setConflictingConsumer);
+    } else if (isScoped) {
       holds.findUnreconciledGroup().ifPresent(reply::setUnreconciledGroup);
     }
     boolean replacesOutages =
-        isSameHistory
+        update.getRestartEpoch() == state.getRestartEpoch()
             && update.hasOutages()
             && update.getOutages().getSequence() == state.getOutages().getSequence()
             && state.getOutages().getSequence() < group.sequence;
@@ -208,7 +208,7 @@ public final class SharedConsumers {
             .orElse(Long.MAX_VALUE);
     // Beside SCOPE_ALL, a later executor continues at the finished cursor too.
     return !group.rules.replicatesConsumerRoles()
-            || findApplication(CommandScope.SCOPE_ALL).isPresent()
+            || states.values().stream().anyMatch(each -> each.getScope() == CommandScope.SCOPE_ALL)
         ? finishedSequence
         : Math.min(finishedSequence, applications.findPassedSequence());
   }
@@ -264,21 +264,13 @@ public final class SharedConsumers {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE, ReasonCode.COMMAND_SCOPE_MISSING, group.group);
     }
-  }
-
-  private void declareScope(Principal sender, FailoverUpdate update, FailoverState.Builder state) {
-    if (state.getScope() == CommandScope.SCOPE_UNDECLARED) {
-      state.setScope(update.getScope()).setRevision(state.getRevision() + 1);
-    } else if (state.getScope() != update.getScope() && isActive(sender, update, state)) {
-      // No filter accounts for the commands that are pending now.
-      applications.recordSkippedBlocks(findPassedSequence(), group.sequence - 1);
-      if (state.getScope() == CommandScope.SCOPE_ALL) {
-        // Its claims so far name no commands, so they could not exclude those of a new filter.
-        applications.recordUnfilteredClaims(
-            CommandCursors.getCoveredSequence(state.getClaimedCursor() - 1) + 1);
-        applications.removeInstancesBesides(sender.index());
-      }
-      state.setScope(update.getScope());
+    int shared = update.getSharedConsumer();
+    if (update.getScope() == CommandScope.SCOPE_FILTERED
+        && !applications.containsConsumer(shared)
+        && !states.containsKey(shared)
+        && !group.authorizer.getAppliedLog().hasChangeOf(Principal.ofConsumer(shared))) {
+      // A state is permanent, so a typing error must not create one.
+      throw createUnknownRefusal(shared);
     }
   }
 
@@ -311,50 +303,99 @@ public final class SharedConsumers {
     states.put(state.getSharedConsumer(), state.build());
   }
 
-  private Optional<FailoverState> findApplication(CommandScope scope) {
-    return listApplications().stream().filter(state -> state.getScope() == scope).findFirst();
+  private long findMaximum(ToLongFunction<FailoverState> field) {
+    return listApplications().stream().mapToLong(field).max().orElse(0);
   }
 
-  /** Selects the state so that an unfiltered shared consumer is the only one. */
-  private FailoverState.Builder loadScopedState(int sender, FailoverUpdate update)
-      throws RefusalException {
-    int shared = update.getSharedConsumer();
-    boolean isFiltered = update.getScope() == CommandScope.SCOPE_FILTERED;
-    for (FailoverState other : listApplications()) {
-      int index = other.getSharedConsumer();
-      boolean overlaps =
-          isFiltered
-              ? other.getScope() == CommandScope.SCOPE_ALL
-              : other.getScope() == CommandScope.SCOPE_FILTERED
-                  && applications.hasInstanceBesides(index, sender);
-      if (overlaps && index != shared) {
-        throw new RefusalException(
-            ErrorCode.INVALID_ARGUMENT,
-            isFiltered
-                ? ReasonCode.UNFILTERED_EXECUTOR_EXISTS
-                : ReasonCode.FILTERED_EXECUTOR_EXISTS,
-            index,
-            group.group);
-      }
-    }
-    if (!isFiltered && !listApplications().isEmpty()) {
-      return mergeApplications();
-    }
-    boolean isMember = applications.containsConsumer(shared);
-    if (isFiltered
-        && !isMember
-        && !states.containsKey(shared)
-        && !group.authorizer.getAppliedLog().hasChangeOf(Principal.ofConsumer(shared))) {
-      // A state is permanent, so a typing error must not create one.
-      throw createUnknownRefusal(shared);
-    }
-    return loadState(shared, isMember ? shared : sender);
+  private static boolean isCurrent(FailoverUpdate update, FailoverStateOrBuilder state) {
+    return update.getRestartEpoch() == state.getRestartEpoch()
+        && update.getRevision() == state.getRevision();
   }
 
   /**
-   * Leaves the state with the highest claimed cursor. Rules version 4, or filters that are no
-   * longer used, can have left several.
+   * Owns the invariant of models/executor_scopes.pml: the states of a group have one scope, which
+   * changes only once no member declares it. Until then, a sender with the other scope gets the
+   * state with the highest revision, and cannot act on it.
    */
+  private FailoverState.Builder admitInstance(int sender, FailoverUpdate update) {
+    boolean isFiltered = update.getScope() == CommandScope.SCOPE_FILTERED;
+    FailoverState newest =
+        listApplications().stream()
+            .max(Comparator.comparingLong(FailoverState::getRevision))
+            .orElse(FailoverState.getDefaultInstance());
+    if (newest.getScope() != CommandScope.SCOPE_UNDECLARED
+        && newest.getScope() != update.getScope()) {
+      FailoverState.Builder state = loadState(newest.getSharedConsumer(), sender);
+      boolean hasDeclared = applications.hasDeclared(sender);
+      if (hasDeclared && !isCurrent(update, state)) {
+        // It may be a replay from an earlier process.
+        return state;
+      }
+      if (applications.findInstanceBesides(state.getScope(), sender).isPresent()) {
+        // Beside filters, only a subscriber keeps the unselected commands pending.
+        if (hasDeclared || isFiltered) {
+          applications.recordInstance(sender, update);
+        }
+        return state;
+      }
+      replaceStates(sender, update, state);
+    }
+    if (isFiltered) {
+      listApplications().forEach(applications::recordUnnamedClaims);
+    }
+    int shared = update.getSharedConsumer();
+    FailoverState.Builder state =
+        isFiltered || listApplications().isEmpty()
+            ? loadState(shared, applications.containsConsumer(shared) ? shared : sender)
+            : mergeApplications();
+    restartIfAbandoned(sender, update, state);
+    applications.recordInstance(sender, update);
+    if (state.getScope() == CommandScope.SCOPE_UNDECLARED) {
+      declareScope(update, state);
+    }
+    return state;
+  }
+
+  /** The new states start each command that the old ones have neither claimed nor passed. */
+  private void replaceStates(int sender, FailoverUpdate update, FailoverState.Builder state) {
+    // The ledger must not answer for a command that was pending under another scope.
+    applications.recordSkippedBlocks(findPassedSequence(), group.sequence - 1);
+    boolean isFiltered = update.getScope() == CommandScope.SCOPE_FILTERED;
+    if (!isFiltered) {
+      // No instance remains, since a subscriber may have run the commands that no filter selected.
+      applications.recordInstance(sender, update);
+      long cursor = findSlowestApplication().orElseThrow().getFinishedCursor();
+      state
+          .setNamedCursor(
+              findMaximum(each -> Math.max(each.getClaimedCursor(), each.getNamedCursor())))
+          .setClaimedCursor(cursor)
+          .setFinishedCursor(cursor)
+          .clearReturnedCursors();
+    }
+    restartIfAbandoned(sender, update, state);
+    applications.recordInstance(sender, update);
+    listApplications().forEach(applications::recordUnnamedClaims);
+    state.setEpoch(findMaximum(FailoverState::getEpoch)).clearInstanceId().clearDeniedCursors();
+    List<Integer> indexes =
+        isFiltered ? applications.listSharedConsumers() : List.of(state.getSharedConsumer());
+    for (int shared : indexes) {
+      declareScope(update, state.setSharedConsumer(shared));
+    }
+    states
+        .keySet()
+        .removeIf(key -> key != CommandCursors.LEDGER_CONSUMER && !indexes.contains(key));
+  }
+
+  /** Instances follow the highest revision, also from one state to another. */
+  private void declareScope(FailoverUpdate update, FailoverState.Builder state) {
+    putState(
+        state
+            .setScope(update.getScope())
+            .setRevision(Math.max(state.getRevision(), findMaximum(FailoverState::getRevision)) + 1)
+            .setClaimantId((int) findMaximum(FailoverState::getClaimantId) + 1));
+  }
+
+  /** Leaves the state with the highest claimed cursor. Rules version 4 can have left several. */
   private FailoverState.Builder mergeApplications() {
     List<FailoverState.Builder> merged =
         listApplications().stream()
@@ -364,9 +405,7 @@ public final class SharedConsumers {
     FailoverState.Builder state = merged.getFirst();
     for (FailoverState.Builder other : merged.subList(1, merged.size())) {
       // An active instance has run, or will run, every command that the other one has left.
-      if (other.getClaimedCursor() > state.getFinishedCursor()
-          || state.getInstanceId() == 0
-          || state.getScope() == CommandScope.SCOPE_FILTERED) {
+      if (other.getClaimedCursor() > state.getFinishedCursor() || state.getInstanceId() == 0) {
         state
             .setEpoch(Math.max(state.getEpoch(), other.getEpoch()))
             .setFinishedCursor(Math.max(state.getFinishedCursor(), other.getFinishedCursor()))
@@ -426,35 +465,32 @@ public final class SharedConsumers {
     return CommandCursors.createBlockEnd(sequence);
   }
 
-  /**
-   * If every instance has left the group and it has pruned beyond their finished cursor, no stream
-   * can resume there. An instance that has joined since then starts like a new consumer.
-   */
-  private void restartIfAbandoned(
-      Principal sender, FailoverUpdate update, FailoverState.Builder state) {
+  /** An instance that has joined since the group pruned the finished cursor starts anew. */
+  private FailoverState.Builder loadUnscopedState(Principal sender, FailoverUpdate update) {
+    FailoverState.Builder state = loadState(update.getSharedConsumer(), update.getSharedConsumer());
+    long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
+    if (state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER
+        && finishedSequence < group.retention.getPrunedSequence()
+        && finishedSequence < applications.getJoinSequence(sender.index())) {
+      restartAfter(applications.findStartSequence(sender.index()), state);
+    }
+    return state;
+  }
+
+  /** Skips the blocks that were pruned, or left to a subscriber, since the last instance left. */
+  private void restartIfAbandoned(int sender, FailoverUpdate update, FailoverState.Builder state) {
+    List<Integer> instances = applications.listInstances(state);
+    if (!states.containsKey(state.getSharedConsumer()) || instances.contains(sender)) {
+      return;
+    }
     long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
     boolean isPruned = finishedSequence < group.retention.getPrunedSequence();
-    if (!hasScope(update)) {
-      if (state.getSharedConsumer() != CommandCursors.LEDGER_CONSUMER
-          && isPruned
-          && finishedSequence < applications.getJoinSequence(sender.index())) {
-        restartAfter(applications.findStartSequence(sender.index()), state);
-      }
-      return;
-    }
-    if (!states.containsKey(state.getSharedConsumer())
-        || applications.isInstance(sender.index(), state.getSharedConsumer())) {
-      return;
-    }
     boolean isUndeclared = state.getScope() == CommandScope.SCOPE_UNDECLARED;
     long sequence = 0;
     if (isPruned || (isUndeclared && state.getSharedConsumer() != update.getSharedConsumer())) {
       // Under rules version 4, another index would have been a first start too.
-      sequence = applications.findStartSequence(sender.index());
-    } else if (isUndeclared
-        ? !hasKnownMember(state)
-        : !applications.hasInstanceBesides(state.getSharedConsumer(), sender.index())) {
-      // A subscriber may have run the commands since the last instance left.
+      sequence = applications.findStartSequence(sender);
+    } else if (isUndeclared ? !hasKnownMember(state) : instances.isEmpty()) {
       sequence = applications.findSubscriberSequence();
     }
     if (sequence > finishedSequence) {
@@ -488,14 +524,10 @@ public final class SharedConsumers {
       return;
     }
     // A resource can pass from one filter to another, and its fencing token must still grow.
-    long lastEpoch =
-        listApplications().stream()
-            .filter(_ -> hasScope(update))
-            .mapToLong(FailoverState::getEpoch)
-            .reduce(state.getEpoch(), Math::max);
+    long lastEpoch = hasScope(update) ? findMaximum(FailoverState::getEpoch) : 0;
     state
         .setRevision(state.getRevision() + 1)
-        .setEpoch(lastEpoch + 1)
+        .setEpoch(Math.max(lastEpoch, state.getEpoch()) + 1)
         .setInstanceId(update.getInstanceId())
         .setActiveConsumer(sender.index())
         .clearDeniedCursors()
@@ -558,7 +590,7 @@ public final class SharedConsumers {
       state.clearDeniedCursors();
       raiseToReconciledTimestamp(state);
       for (CommandClaim claim : update.getClaimsList()) {
-        if (!group.commandReports.tryClaim(state.getSharedConsumer(), claim.getCommand())) {
+        if (!group.commandReports.tryClaim(state, claim.getCommand())) {
           state.addDeniedCursors(claim.getCursor());
         }
       }

@@ -217,7 +217,7 @@ final class CommandClaimScenarioTest {
   }
 
   @Test
-  void refusesOverlappingExecutorInOneGroup() {
+  void holdsOverlappingExecutorInOneGroup() {
     createCluster(2, ProtocolVersion.LATEST);
     scenario.dropFrames(
         (sender, receiver, _) -> sender.equals(Principal.ofConsumer(1)) && receiver.isReplicaOf(1));
@@ -230,7 +230,8 @@ final class CommandClaimScenarioTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     assertThat(started).containsExactly("idle-0");
-    assertThat(readStall(filtered, 0)).contains("shared consumer=1 runs every command");
+    assertThat(readStall(filtered, 0))
+        .contains("consumer=1 last ran an executor without a resource filter");
     assertThat(filtered.isActive(1)).isTrue();
   }
 
