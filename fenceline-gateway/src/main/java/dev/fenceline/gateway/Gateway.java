@@ -1,7 +1,7 @@
 package dev.fenceline.gateway;
 
 import dev.fenceline.client.ClientOptions;
-import dev.fenceline.client.FencelineClient;
+import dev.fenceline.client.internal.ClientNode;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.gateway.api.DecisionRoutes;
@@ -42,7 +42,7 @@ public final class Gateway implements AutoCloseable {
   /** A request that was sent before the signal can still be in the network or the accept queue. */
   private static final Duration ARRIVAL_TIMEOUT = Duration.ofSeconds(1);
 
-  private final FencelineClient client;
+  private final ClientNode client;
   private final LedgerClient ledger;
   private final EffectRoutes effectRoutes;
   private final StatusRoutes statusRoutes;
@@ -80,7 +80,7 @@ public final class Gateway implements AutoCloseable {
     effectRoutes =
         new EffectRoutes(currentDirectory, coordinator, client.getOperations(), registry);
     var branchLog = new BranchLog(new CommitMetrics(registry));
-    var decisionRoutes = new DecisionRoutes(client, ledger, node, branchLog);
+    var decisionRoutes = new DecisionRoutes(client, client::checkCapacity, ledger, node, branchLog);
     decisionRoutes.addRoutes(router);
     statusRoutes =
         new StatusRoutes(

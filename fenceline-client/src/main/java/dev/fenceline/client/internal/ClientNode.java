@@ -246,6 +246,11 @@ public final class ClientNode implements ClientEndpoint {
     }
   }
 
+  /** Throws if the client would refuse a new decision or read in any group. */
+  public void checkCapacity() {
+    dispatcher.admitCall();
+  }
+
   void onKeyRetired(RuntimeException cause) {
     dispatcher.onKeyRetired(cause);
   }
@@ -278,7 +283,7 @@ public final class ClientNode implements ClientEndpoint {
    * Reads share the allowance of an overloaded group, which they would otherwise keep overloaded.
    */
   private void admitRead(String zoneOrResource) {
-    dispatcher.checkOpen();
+    dispatcher.admitCall();
     sessions.admitRead(encoder.routeRead(zoneOrResource));
   }
 }

@@ -49,17 +49,27 @@ public final class DecisionRoutes {
   private final Executor searchExecutor = LaunchedIdSearch.createExecutor();
   private final Scheduler scheduler;
   private final FencelineClient client;
+  private final Runnable checkCapacity;
   private final LedgerClient ledger;
   private final LaunchRegistry launches;
   private final BranchLog branchLog;
   private final WinnerAliases aliases = new WinnerAliases();
 
-  /** {@code client} must complete its futures on the thread of {@code scheduler}. */
+  /**
+   * {@code client} must complete its futures on the thread of {@code scheduler}. {@code
+   * checkCapacity} throws if it is overloaded. It runs before a new decision is parsed, since
+   * parsing the refused ones could take the whole thread.
+   */
   public DecisionRoutes(
-      FencelineClient client, LedgerClient ledger, Scheduler scheduler, BranchLog branchLog) {
+      FencelineClient client,
+      Runnable checkCapacity,
+      LedgerClient ledger,
+      Scheduler scheduler,
+      BranchLog branchLog) {
     this.scheduler = scheduler;
     this.branchLog = branchLog;
     this.client = client;
+    this.checkCapacity = checkCapacity;
     this.ledger = ledger;
     launches = new LaunchRegistry(scheduler, Runtime.getRuntime().maxMemory() / 4);
   }
@@ -86,6 +96,7 @@ public final class DecisionRoutes {
   }
 
   private CompletableFuture<Response> launchDecision(Request request) {
+    checkCapacity.run();
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "branches");
     List<Branch> branches = RequestJson.parseBranches(body);
@@ -192,6 +203,9 @@ public final class DecisionRoutes {
   }
 
   private CompletableFuture<Response> commitDecision(Request request) {
+    if (!request.containsInBody("\"branch_ids\"")) {
+      checkCapacity.run();
+    }
     JsonFields body = request.parseBody();
     DecisionId id =
         parseDecisionId(

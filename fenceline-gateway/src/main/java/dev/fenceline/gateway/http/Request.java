@@ -80,6 +80,11 @@ public final class Request {
     return body.length;
   }
 
+  /** Searches the unparsed body for the ASCII string {@code text}. */
+  public boolean containsInBody(String text) {
+    return new String(body, StandardCharsets.ISO_8859_1).contains(text);
+  }
+
   public JsonFields parseBody() {
     return new JsonFields(Json.parseValue(body));
   }

@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class CoordinatorDriver {
   private static final int DECISIONS_PER_READ = 10;
-  private static final int MAX_EVENTS_PER_TURN = 128;
+
+  /**
+   * A turn plays every event that was due at its start, as planners on other threads would, so that
+   * the client sees the backlog. This bound, half the default {@code maxRequestCount}, lets it read
+   * the replies.
+   */
+  private static final int MAX_EVENTS_PER_TURN = 2048;
 
   /** A launch may wait this long, so that several are encoded while the CPU's caches are warm. */
   private static final long MAX_LAUNCH_DELAY_NANOS = 4_000_000;
@@ -68,22 +74,20 @@ final class CoordinatorDriver {
     long turnStartNanos = run.clock().getNanos();
     boolean areLaunchesDue = getLaunchDeadline() <= turnStartNanos;
     for (int count = 0; count < MAX_EVENTS_PER_TURN; count++) {
-      long nowNanos = run.clock().getNanos();
       long choiceNanos = thinking.getFirstTime();
       PlannedDecision plan = upcoming.peek();
-      if (choiceNanos <= nowNanos) {
+      if (choiceNanos <= turnStartNanos) {
         makeChoice(thinking.removeFirst());
-      } else if (areLaunchesDue && plan != null && plan.launchNanos() <= nowNanos) {
+      } else if (areLaunchesDue && plan != null && plan.launchNanos() <= turnStartNanos) {
         launchDecision(upcoming.remove());
         readAhead();
       } else if (plan == null && thinking.getSize() == 0) {
         endCall(null);
         return;
       } else {
-        long wakeNanos = Math.min(choiceNanos, getLaunchDeadline());
-        scheduler.schedule(
-            Math.max(wakeNanos, turnStartNanos + MIN_TURN_INTERVAL_NANOS) - nowNanos,
-            this::runDueEvents);
+        long dueNanos = Math.min(choiceNanos, getLaunchDeadline());
+        long wakeNanos = Math.max(dueNanos, turnStartNanos + MIN_TURN_INTERVAL_NANOS);
+        scheduler.schedule(Math.max(1, wakeNanos - run.clock().getNanos()), this::runDueEvents);
         return;
       }
     }

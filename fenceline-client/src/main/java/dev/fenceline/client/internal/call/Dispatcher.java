@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes work from any thread to the client's until it closes, and ends overdue calls. */
 public final class Dispatcher {
-  private final Scheduler scheduler;
+  private final TaskQueue tasks;
+  private final TaskAdmission admission;
   private final Ticker ticker;
   private final GroupOutages outages;
   private final Duration defaultTimeout;
@@ -25,13 +26,21 @@ public final class Dispatcher {
 
   public Dispatcher(
       Scheduler scheduler, Ticker ticker, GroupOutages outages, ClientOptions options) {
-    this.scheduler = scheduler;
+    this.tasks = new TaskQueue(scheduler, ticker::requestTick);
+    this.admission = new TaskAdmission(tasks);
     this.ticker = ticker;
     this.outages = outages;
     this.defaultTimeout = options.timeout();
     this.requestPermits = new Permits("maxRequestCount", options.maxRequestCount());
     this.waitPermits = new Permits("maxDecisionCount", options.maxDecisionCount());
     ticker.addListener(this::checkDeadlines);
+    ticker.addListener(nowNanos -> admission.sampleQueue(ticker.getLastLagNanos()));
+  }
+
+  /** Admits a new decision or read, unless the client is closed or its thread is overloaded. */
+  public void admitCall() {
+    checkOpen();
+    admission.checkCapacity();
   }
 
   public <T> CompletableFuture<T> startCall(PendingCall<T> call) {
@@ -69,19 +78,19 @@ public final class Dispatcher {
 
   public synchronized void execute(Runnable task) {
     checkOpen();
-    scheduler.execute(task);
+    tasks.addTask(task);
   }
 
   /** Runs {@code task}, which then owns one of {@code permits}. */
   public synchronized void execute(Permits permits, int group, Runnable task) {
     checkOpen();
     permits.acquire(group);
-    scheduler.execute(task);
+    tasks.addTask(task);
   }
 
   public synchronized void executeIfOpen(Runnable task) {
     if (!isClosed) {
-      scheduler.execute(task);
+      tasks.addTask(task);
     }
   }
 
@@ -97,6 +106,7 @@ public final class Dispatcher {
           List.copyOf(calls).forEach(call -> call.interrupt(createClosedFailure()));
           lastTask.run();
         });
+    tasks.flushTasks();
     isClosed = true;
     return wasOpen;
   }

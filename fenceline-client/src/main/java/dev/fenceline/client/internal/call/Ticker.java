@@ -15,6 +15,7 @@ public final class Ticker {
   private final Scheduler scheduler;
   private final List<Listener> listeners = new ArrayList<>();
   private long dueNanos;
+  private long lastLagNanos;
   private long smoothedLagNanos;
   private long totalLagNanos;
   private boolean isScheduled;
@@ -42,6 +43,11 @@ public final class Ticker {
     return (isScheduled && nowNanos - dueNanos > 0 ? dueNanos : nowNanos) - totalLagNanos;
   }
 
+  /** Returns the lateness of the latest tick. */
+  long getLastLagNanos() {
+    return lastLagNanos;
+  }
+
   public void addListener(Listener listener) {
     listeners.add(listener);
   }
@@ -61,9 +67,10 @@ public final class Ticker {
   private void runTick() {
     isScheduled = false;
     long nowNanos = getNowNanos();
-    totalLagNanos += nowNanos - dueNanos;
+    lastLagNanos = nowNanos - dueNanos;
+    totalLagNanos += lastLagNanos;
     // The cap keeps one pause from counting as sustained load.
-    smoothedLagNanos += (Math.min(nowNanos - dueNanos, Timing.TICK_NANOS) - smoothedLagNanos) / 16;
+    smoothedLagNanos += (Math.min(lastLagNanos, Timing.TICK_NANOS) - smoothedLagNanos) / 16;
     // A callback may add a listener, so this loop cannot use an iterator.
     for (int index = 0; index < listeners.size() && !isStopped; index++) {
       if (listeners.get(index).onTick(nowNanos)) {

@@ -12,6 +12,18 @@ public final class Timing {
   /** A client whose ticks are later than this on average is saturated. */
   public static final long SATURATED_LAG_NANOS = 2_500_000;
 
+  /** The calls that wait for the client's thread are compared in periods of this length. */
+  public static final long BACKLOG_PERIOD_NANOS = toNanos(250);
+
+  /** They are limited once they take this long to run, and until none is refused for this long. */
+  public static final long MAX_BACKLOG_NANOS = toNanos(1000);
+
+  /** While they are limited, they take this long to run. */
+  public static final long TARGET_BACKLOG_NANOS = toNanos(50);
+
+  /** No limit starts in a client's first seconds, or for as long after a pause as it lasted. */
+  public static final long BACKLOG_GRACE_NANOS = toNanos(3000);
+
   /** A client whose requests are on average closer than this is busy. */
   public static final long BUSY_REQUEST_INTERVAL_NANOS = 1_600_000;
 

@@ -118,7 +118,7 @@ public final class Coordinator {
             /* isSpeculationEnabled= */ false);
     decision.leaseOrigins = leaseOrigins;
     decision.retentionDate = retentionDate;
-    dispatcher.checkOpen();
+    dispatcher.admitCall();
     sessions.admitCall(decision.homeGroup);
     return startCommit(
         decision,
@@ -230,7 +230,7 @@ public final class Coordinator {
   private List<EncodedBranch> encodeBranches(
       LiveDecision decision, List<Branch> branches, boolean isCommit) {
     DecisionHandle.checkBranchCount(branches.size());
-    dispatcher.checkOpen();
+    dispatcher.admitCall();
     sessions.admitCall(decision.homeGroup);
     List<EncodedBranch> encoded = new ArrayList<>(branches.size());
     for (Branch branch : branches) {
