@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fenceline.testkit.simulation.DecisionLoad.Kind;
 import dev.fenceline.testkit.simulation.DecisionLoad.Sample;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +31,7 @@ final class HotGroupScenarioTest {
   @Test
   void servesAtItsCapacityUnderThreeTimesThatLoadAndThenRecovers() {
     int burstEndSeconds = 22;
-    int endSeconds = 30;
+    int endSeconds = 40;
     addBaseLoad(endSeconds);
     load.addLoad(Kind.HOT, 3 * CAPACITY - LOCAL_RATE - BASE_RATE, START_SECONDS, burstEndSeconds);
     load.runUntil(endSeconds);
@@ -42,6 +44,11 @@ final class HotGroupScenarioTest {
         .isLessThan(
             load.listSamples(sample -> sample.usesHotGroup() && !sample.isRefused).size() / 100);
     assertThat(load.listSamples(sample -> sample.isRefused)).allMatch(Sample::usesHotGroup);
+    for (ToDoubleFunction<Sample> latency :
+        List.<ToDoubleFunction<Sample>>of(Sample::getCommitSeconds, Sample::getDeliverySeconds)) {
+      assertThat(computeUnrelatedP99(latency, START_SECONDS + 2, burstEndSeconds))
+          .isLessThan(1.25 * computeUnrelatedP99(latency, burstEndSeconds + 4, endSeconds));
+    }
     assertThat(load.countRefusals(burstEndSeconds + 3)).isZero();
   }
 
@@ -75,6 +82,15 @@ final class HotGroupScenarioTest {
     load.cluster.runFor(Duration.ofMillis(isKilled ? 100 : 500));
 
     assertThat(load.cluster.getEpoch(0)).isEqualTo(1);
+  }
+
+  private double computeUnrelatedP99(
+      ToDoubleFunction<Sample> latency, int startSeconds, int endSeconds) {
+    List<Sample> samples =
+        load.listChoices(startSeconds, endSeconds).stream()
+            .filter(sample -> !sample.usesHotGroup())
+            .toList();
+    return DecisionLoad.computePercentile(samples, latency, 99);
   }
 
   private void addBaseLoad(int endSeconds) {

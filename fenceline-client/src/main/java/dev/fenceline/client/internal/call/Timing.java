@@ -75,6 +75,9 @@ public final class Timing {
   /** While a leader is slow, one batch in this time also goes to the followers, which time it. */
   public static final long PROBE_INTERVAL_NANOS = toNanos(250);
 
+  /** The interval grows as the client's share of the group falls, up to this time. */
+  public static final long MAX_PROBE_INTERVAL_NANOS = toNanos(1500);
+
   /** Every batch goes to all replicas for this time, if the leader is fast only for probes. */
   public static final long BROADCAST_NANOS = toNanos(60_000);
 

@@ -187,12 +187,12 @@ final class CommitCall extends PendingCall<Outcome>
       awaitLaunch(selection.getMissingLaunch());
     } else if (!launchProbes.listExhaustedLaunches(selection, format).isEmpty()) {
       handleFullDisks(launchProbes.listExhaustedLaunches(selection, format));
+    } else if (attemptCount == 0 && !windows.passWindows(attempts, selection.getGroups(), this)) {
+      state = CommitState.Queued.INSTANCE;
     } else if (launchProbes.probeStalledGroups(selection)) {
       startAttemptIfReady();
-    } else if (attemptCount > 0 || windows.passWindows(attempts, selection.getGroups(), this)) {
-      startAttempt(selection);
     } else {
-      state = CommitState.Queued.INSTANCE;
+      startAttempt(selection);
     }
   }
 
@@ -430,6 +430,7 @@ final class CommitCall extends PendingCall<Outcome>
 
   private void awaitLaunch(PartLaunch launch) {
     missingLaunch = launch;
+    windows.reset();
     if (launch.failure == null || ZoneRouter.isMoveFailure(launch.failure)) {
       launch.requestRun(true);
     } else {

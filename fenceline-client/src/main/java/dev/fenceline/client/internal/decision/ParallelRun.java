@@ -4,16 +4,22 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.Submission;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt on which the home and the participants vote at once. Their votes prove the commit. */
 final class ParallelRun extends AttemptRun {
+  private final List<GroupSession> deferredGroups = new ArrayList<>();
+  private List<GroupSession> lateGroups = List.of();
+
   /** A participant's refusal of Resolve, while the home may still release the attempt. */
   private @Nullable FencelineException participantFailure;
 
@@ -27,18 +33,51 @@ final class ParallelRun extends AttemptRun {
 
   @Override
   protected void sendRequests() {
-    requestVote(
-        plan.home(),
-        plan.createCommit(List.of()),
-        (failure, isCertified) -> cancelAfterRefusal(failure));
-    for (GroupSession participant : plan.participants()) {
-      requestVote(participant, plan.createReserve(), this::onReserveRefused);
+    deferredGroups.add(plan.home());
+    deferredGroups.addAll(plan.participants());
+    lateGroups = deferredGroups.stream().filter(this::votesFirst).toList();
+    deferredGroups.removeAll(lateGroups);
+    lateGroups.forEach(this::requestFirstVote);
+    sendDeferredRequests();
+  }
+
+  /**
+   * The other groups vote after the late ones. Their reservations would otherwise last as long as a
+   * late group's queue, and delay unrelated decisions on the same resources.
+   */
+  private void sendDeferredRequests() {
+    if (lateGroups.stream().allMatch(votes::hasVote)) {
+      deferredGroups.forEach(this::requestFirstVote);
+      deferredGroups.clear();
+    }
+  }
+
+  /** A reserved lease blocks its rivals, so its group must not wait for the others' votes. */
+  private boolean votesFirst(GroupSession session) {
+    return session.commitWindow.isLate()
+        && plan.listParts(session.group).stream()
+            .flatMap(part -> PartCodec.decodePart(part.bytes).stream())
+            .allMatch(
+                effect ->
+                    effect instanceof Effect.PostLedgerLine
+                        || effect instanceof Effect.ExternalCommand);
+  }
+
+  private void requestFirstVote(GroupSession session) {
+    if (session.equals(plan.home())) {
+      requestVote(
+          session,
+          plan.createCommit(List.of()),
+          (failure, isCertified) -> cancelAfterRefusal(failure));
+    } else {
+      requestVote(session, plan.createReserve(), this::onReserveRefused);
     }
   }
 
   /** Each group that has not voted yet then never does. */
   @Override
   protected void requestRelease() {
+    deferredGroups.clear();
     if (!votes.hasVote(plan.home())) {
       requestVote(
           plan.home(),
@@ -78,6 +117,7 @@ final class ParallelRun extends AttemptRun {
   private void evaluateVotes() {
     Verdict verdict = votes.tally.deriveVerdict();
     if (verdict == null) {
+      sendDeferredRequests();
       if (participantFailure != null && votes.hasVote(plan.home())) {
         reportFailure(participantFailure, /* isInDoubt= */ true);
       }

@@ -19,6 +19,11 @@ final class WindowAdmission {
     return awaitedWindow == null;
   }
 
+  /** A pass is void unless the attempt follows at once. */
+  void reset() {
+    lastGroup = -1;
+  }
+
   boolean isWaiting() {
     return awaitedWindow != null;
   }

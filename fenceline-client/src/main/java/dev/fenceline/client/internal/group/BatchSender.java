@@ -99,7 +99,8 @@ final class BatchSender {
     batch.isSentUnderLoad =
         sentRequestCount > LeaderProbe.MAX_REQUEST_COUNT || requests.countWaitingCommits() > 0;
     LeaderProbe.Mode mode =
-        probe.selectMode(sentRequestCount, health.getLatencyNanos(), batch.sentAtNanos);
+        probe.selectMode(
+            sentRequestCount, requests.getShare(), health.getLatencyNanos(), batch.sentAtNanos);
     batch.isProbe = mode == LeaderProbe.Mode.PROBE;
     int leaderIndex = view.getLeaderIndex();
     if (mode != LeaderProbe.Mode.LEADER

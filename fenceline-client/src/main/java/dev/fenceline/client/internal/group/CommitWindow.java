@@ -92,6 +92,21 @@ public final class CommitWindow {
     waiters.remove(waiter);
   }
 
+  /** Returns whether a recent request has missed the target delay, and the group is still slow. */
+  public boolean isLate() {
+    return ticker.getNowNanos() - promptAtNanos < 0
+        && getDelayNanos() > health.getTargetDelayNanos() / 2;
+  }
+
+  private long getDelayNanos() {
+    return Math.max(batchAgeNanos, health.getRecentLatencyNanos());
+  }
+
+  /** Returns this client's share of the group's recent results. */
+  double getShare() {
+    return Math.min(1, (ownResultCount + 1) / (groupResultCount + 1));
+  }
+
   int getWaiterCount() {
     return waiters.size();
   }
@@ -166,12 +181,12 @@ public final class CommitWindow {
   private double computeRoom() {
     decayRecentCost();
     long targetNanos = health.getTargetDelayNanos();
-    long delayNanos = Math.max(batchAgeNanos, health.getRecentLatencyNanos());
+    long delayNanos = getDelayNanos();
     if (delayNanos > targetNanos && batchCount >= MAX_LATE_BATCH_COUNT) {
       return 0;
     }
     boolean isPrompt = delayNanos < targetNanos / 2 && ticker.getNowNanos() - promptAtNanos >= 0;
-    double share = isPrompt ? 1 : Math.min(1, (ownResultCount + 1) / (groupResultCount + 1));
+    double share = isPrompt ? 1 : getShare();
     double distanceShare = (double) health.getDistanceNanos() / targetNanos;
     double answeredCost =
         Math.min(recentCost, FULL_BLOCKS_COST + recentCost * (LARGE_WINDOW_SHARE + distanceShare));

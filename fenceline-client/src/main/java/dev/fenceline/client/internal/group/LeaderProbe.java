@@ -35,8 +35,11 @@ final class LeaderProbe {
     broadcastEndNanos = nowNanos;
   }
 
-  /** {@code requestCount} estimates the requests in flight, with the new batch. */
-  Mode selectMode(int requestCount, long smoothedLatencyNanos, long nowNanos) {
+  /**
+   * {@code requestCount} estimates the requests in flight, with the new batch. A client with a
+   * small {@code share} of the group probes less often, since the group's other clients probe too.
+   */
+  Mode selectMode(int requestCount, double share, long smoothedLatencyNanos, long nowNanos) {
     if (requestCount > MAX_REQUEST_COUNT) {
       return Mode.LEADER;
     }
@@ -46,9 +49,11 @@ final class LeaderProbe {
     if (smoothedLatencyNanos < slowLatencyNanos || nowNanos - nextProbeNanos < 0) {
       return Mode.LEADER;
     }
+    long intervalNanos =
+        (long) Math.min(Timing.PROBE_INTERVAL_NANOS / share, Timing.MAX_PROBE_INTERVAL_NANOS);
     // Only an unbroken series of probes counts, so that separate stalls do not add up.
-    fastProbeCount = nowNanos - nextProbeNanos > Timing.PROBE_INTERVAL_NANOS ? 0 : fastProbeCount;
-    nextProbeNanos = nowNanos + Timing.PROBE_INTERVAL_NANOS;
+    fastProbeCount = nowNanos - nextProbeNanos > intervalNanos ? 0 : fastProbeCount;
+    nextProbeNanos = nowNanos + intervalNanos;
     return Mode.PROBE;
   }
 

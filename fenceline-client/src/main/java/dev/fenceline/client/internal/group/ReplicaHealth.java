@@ -226,7 +226,7 @@ public final class ReplicaHealth {
   }
 
   boolean isCommitting(long nowNanos) {
-    return nowNanos - lastCommitNanos < Timing.QUORUM_TIMEOUT_NANOS;
+    return nowNanos - lastCommitNanos < Math.max(Timing.QUORUM_TIMEOUT_NANOS, 2 * latencyNanos);
   }
 
   /**

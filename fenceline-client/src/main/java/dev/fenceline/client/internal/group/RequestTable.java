@@ -88,6 +88,10 @@ public final class RequestTable {
     commitWindow.recordReceipt(receipt, resultCount);
   }
 
+  double getShare() {
+    return commitWindow.getShare();
+  }
+
   int countWaitingCommits() {
     return commitWindow.getWaiterCount();
   }

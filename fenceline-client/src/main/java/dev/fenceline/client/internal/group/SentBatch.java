@@ -6,7 +6,6 @@ import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Submit;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** A signed batch that has no verified reply yet. */
 final class SentBatch extends PendingRequest {
@@ -36,7 +35,6 @@ final class SentBatch extends PendingRequest {
   private final Router router;
   private final ReplicaHealth health;
   private final Submit pacing;
-  private @Nullable Frame frameWithParts;
 
   SentBatch(
       Router router,
@@ -80,30 +78,24 @@ final class SentBatch extends PendingRequest {
   }
 
   /**
-   * Omits large parts, whose copies could fill a slow link faster than it drains. A replica that
-   * lacks one answers with {@code MISSING_PARTS}.
+   * Omits the parts that the replica has acknowledged, and large ones, whose copies could fill a
+   * slow link faster than it drains. A replica that lacks one answers with {@code MISSING_PARTS}.
    */
   @Override
   protected void sendToReplica(int replicaIndex) {
-    if (getFrameWithParts().getSerializedSize() - signed.batch().getSerializedSize()
-        > MAX_REPEATED_PART_BYTES) {
-      partRecipientMask &= ~(1 << replicaIndex);
-      router.sendFrame(replicaIndex, createFrame(part -> false));
-    } else {
-      sendWithParts(replicaIndex);
+    Frame frame = createFrame(replicaIndex);
+    if (frame.getSerializedSize() - signed.batch().getSerializedSize() > MAX_REPEATED_PART_BYTES) {
+      frame = createFrame(part -> false);
     }
+    int partCount = submissions.stream().mapToInt(submission -> submission.parts.size()).sum();
+    partRecipientMask &= ~(1 << replicaIndex);
+    partRecipientMask |= frame.getSubmit().getPartsCount() == partCount ? 1 << replicaIndex : 0;
+    router.sendFrame(replicaIndex, frame);
   }
 
   void sendWithParts(int replicaIndex) {
     partRecipientMask |= 1 << replicaIndex;
-    router.sendFrame(replicaIndex, getFrameWithParts());
-  }
-
-  private Frame getFrameWithParts() {
-    if (frameWithParts == null) {
-      frameWithParts = createFrame(part -> true);
-    }
-    return frameWithParts;
+    router.sendFrame(replicaIndex, createFrame(part -> true));
   }
 
   @Override
