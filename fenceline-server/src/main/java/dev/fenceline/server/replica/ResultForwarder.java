@@ -33,8 +33,10 @@ final class ResultForwarder {
 
   static final int MAX_SUBSCRIPTION_MS = 30_000;
 
-  /** The first tick after this age sends a deferred verdict, well before a resolver asks for it. */
-  private static final long MIN_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** The first tick after this age sends a deferred verdict, before a resolver asks for it. */
+  private static final long MIN_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  static final long MAX_DEFERRAL_NANOS = MIN_DEFERRAL_NANOS + Replica.TICK_NANOS;
 
   /** A longer chain adds more bytes to the recipient's block than its signatures are worth. */
   private static final int MAX_CHAINED_RECEIPTS = 16;

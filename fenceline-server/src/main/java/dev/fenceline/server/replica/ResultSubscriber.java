@@ -22,8 +22,8 @@ import java.util.concurrent.TimeUnit;
  * proofs. A queued result is ordered no later than the fetched one, however slow the blocks are.
  */
 final class ResultSubscriber {
-  /** Exceeds the time for which {@link ResultForwarder} defers a verdict. */
-  private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** A verdict may still be deferred when its copy is fetched. */
+  private static final long MIN_WAIT_NANOS = ResultForwarder.MAX_DEFERRAL_NANOS + Replica.TICK_NANOS;
 
   /** Results from before a subscription are fetched for about this time after it. */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
