@@ -40,7 +40,8 @@ final class ResolveWindow {
   private final int leaderDistance;
   private final RandomGenerator random;
   private final Map<ByteString, SentRequest> requestsByAttempt = new HashMap<>();
-  private int replicaIndex;
+  private final int firstReplicaIndex;
+  private int replicaOffset;
   private long selectionNanos;
 
   /** Whether a timeout runs since {@code startNanos}, for a handshake or a reply. */
@@ -57,16 +58,16 @@ final class ResolveWindow {
   private boolean isLastBatchAnswered = true;
 
   /** {@code leaderDistance} is that of the asking replica from its own leader. */
-  ResolveWindow(int leaderDistance, int replicaIndex, RandomGenerator random, long nowNanos) {
+  ResolveWindow(int leaderDistance, int firstReplicaIndex, RandomGenerator random, long nowNanos) {
     this.leaderDistance = leaderDistance;
     this.random = random;
-    this.replicaIndex = replicaIndex;
+    this.firstReplicaIndex = firstReplicaIndex;
     this.selectionNanos = nowNanos;
     this.startNanos = nowNanos;
   }
 
   int getReplicaIndex() {
-    return replicaIndex;
+    return (firstReplicaIndex + replicaOffset) % Quorums.GROUP_SIZE;
   }
 
   long getLastBatchNanos() {
@@ -110,7 +111,7 @@ final class ResolveWindow {
     requestsByAttempt.replaceAll(
         (_, request) ->
             request.batchDigest.equals(batchDigest)
-                ? new SentRequest(request.attempt, request.batchDigest, replicaIndex, nowNanos)
+                ? new SentRequest(request.attempt, request.batchDigest, request.replicaIndex, nowNanos)
                 : request);
     isTimerRunning = false;
     batchDigest = null;
@@ -129,7 +130,7 @@ final class ResolveWindow {
       if (request == null
           || (nowNanos - request.dueNanos >= 0 && !request.batchDigest.equals(batchDigest))) {
         due.add(reservation);
-        isRepeated |= request != null && request.replicaIndex == replicaIndex;
+        isRepeated |= request != null && request.replicaIndex == getReplicaIndex();
       }
     }
     if (!due.isEmpty() && !isTimerRunning) {
@@ -160,7 +161,7 @@ final class ResolveWindow {
           new SentRequest(
               reservation.attempt(),
               digest,
-              replicaIndex,
+              getReplicaIndex(),
               nowNanos + (long) (share * intervalNanos)));
     }
   }
@@ -175,8 +176,10 @@ final class ResolveWindow {
     }
   }
 
+  /** Each replica costs a handshake, so a follower rotates among 3, of which one is honest. */
   private void selectNextReplica(long nowNanos) {
-    replicaIndex = (replicaIndex + 1) % Quorums.GROUP_SIZE;
+    replicaOffset =
+        (replicaOffset + 1) % (leaderDistance == 0 ? Quorums.GROUP_SIZE : Quorums.WEAK_QUORUM);
     selectionNanos = nowNanos;
   }
 }

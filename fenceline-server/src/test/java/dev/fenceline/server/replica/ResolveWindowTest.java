@@ -29,7 +29,7 @@ final class ResolveWindowTest {
 
   private record Batch(ByteString digest, long timeMs, int replicaIndex, int requestCount) {}
 
-  private final ResolveWindow window = new ResolveWindow(0, 0, new Random(1), 0);
+  private ResolveWindow window = new ResolveWindow(0, 0, new Random(1), 0);
   private final List<Batch> batches = new ArrayList<>();
   private List<Reservation> overdue = createReservations(0, BACKLOG_COUNT, 500);
   private long nowMs;
@@ -43,6 +43,13 @@ final class ResolveWindowTest {
     assertThat(batches).extracting(Batch::replicaIndex).containsExactly(0, 1, 2, 3, 4, 5, 6, 0);
     assertThat(batches.subList(1, batches.size()))
         .allMatch(batch -> batch.requestCount == ResolveWindow.SAMPLE_REQUEST_COUNT);
+  }
+
+  @Test
+  void rotatesAmongThreeReplicasAsAFollower() {
+    window = new ResolveWindow(1, 5, new Random(1), 0);
+    runFor(13_000);
+    assertThat(batches).extracting(Batch::replicaIndex).containsExactly(5, 6, 0, 5, 6, 0);
   }
 
   @Test
