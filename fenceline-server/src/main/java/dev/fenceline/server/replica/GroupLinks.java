@@ -84,6 +84,11 @@ final class GroupLinks {
         .addListener(config -> neighborGroups = config.findNeighborGroups(self.group()));
   }
 
+  /** Returns whether this group shares a terminal with {@code group}. */
+  boolean isNeighbor(int group) {
+    return neighborGroups.get(group);
+  }
+
   boolean isConnected(Principal replica) {
     Link link = links.get(replica);
     return link != null && link.connection.isConnected();
@@ -123,7 +128,7 @@ final class GroupLinks {
 
   /** Call it for each new socket to or from a replica of another group. */
   void onConnected(Connection connection) {
-    if (isOutbound(connection) && !neighborGroups.get(connection.getPeer().group())) {
+    if (isOutbound(connection) && !isNeighbor(connection.getPeer().group())) {
       connection.send(EMPTY_RESULTS);
     }
     sendQueuedFrames();
@@ -212,7 +217,7 @@ final class GroupLinks {
 
   /** A replica that has just started connects to its neighbors at once. */
   private boolean isStandbyDialDue(Principal replica, long nowNanos) {
-    if (nowNanos - startNanos < MIN_STANDBY_DELAY_NANOS && neighborGroups.get(replica.group())) {
+    if (nowNanos - startNanos < MIN_STANDBY_DELAY_NANOS && isNeighbor(replica.group())) {
       return true;
     }
     long dialNanos =

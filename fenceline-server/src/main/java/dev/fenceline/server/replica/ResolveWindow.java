@@ -24,8 +24,11 @@ final class ResolveWindow {
   /** The limit of a batch that follows an unanswered one. */
   static final int SAMPLE_REQUEST_COUNT = 4;
 
-  /** The first two timeouts may be those of faulty replicas. Each further one doubles. */
-  static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+  /** The first timeout for a group with which this one shares a terminal. */
+  static final long NEIGHBOR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  /** Each timeout costs a handshake, and a slow hot group gets those of all other groups. */
+  static final long REMOTE_TIMEOUT_NANOS = 4 * NEIGHBOR_TIMEOUT_NANOS;
 
   /** For the leader. Each step from the leader adds this to it, and to the maximum interval. */
   static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
@@ -38,6 +41,10 @@ final class ResolveWindow {
       ParsedAttempt attempt, ByteString batchDigest, int replicaIndex, long dueNanos) {}
 
   private final int leaderDistance;
+
+  /** The first two timeouts may be those of faulty replicas. Each further one doubles. */
+  private final long minTimeoutNanos;
+
   private final RandomGenerator random;
   private final Map<ByteString, SentRequest> requestsByAttempt = new HashMap<>();
   private final int firstReplicaIndex;
@@ -52,14 +59,15 @@ final class ResolveWindow {
   /** The outstanding batch, unless it awaits a handshake. */
   private @Nullable ByteString batchDigest;
 
-  /** The timeouts since the last reply within {@code MIN_TIMEOUT_NANOS}. */
+  /** The timeouts since the last reply within {@code minTimeoutNanos}. */
   private int timeoutCount;
 
   private boolean isLastBatchAnswered = true;
 
   /** {@code leaderDistance} is that of the asking replica from its own leader. */
-  ResolveWindow(int leaderDistance, int firstReplicaIndex, RandomGenerator random, long nowNanos) {
+  ResolveWindow(int leaderDistance, int firstReplicaIndex, long minTimeoutNanos, RandomGenerator random, long nowNanos) {
     this.leaderDistance = leaderDistance;
+    this.minTimeoutNanos = minTimeoutNanos;
     this.random = random;
     this.firstReplicaIndex = firstReplicaIndex;
     this.selectionNanos = nowNanos;
@@ -95,7 +103,7 @@ final class ResolveWindow {
         .retainAll(overdue.stream().map(next -> next.attempt().id()).collect(Collectors.toSet()));
     long timeoutNanos =
         Math.min(
-            MIN_TIMEOUT_NANOS << Math.clamp(timeoutCount - 1L, 0, 16),
+            minTimeoutNanos << Math.clamp(timeoutCount - 1L, 0, 16),
             MAX_TIMEOUT_NANOS * (1 + leaderDistance));
     if (isTimerRunning && nowNanos - startNanos >= timeoutNanos) {
       timeoutCount++;
@@ -134,7 +142,7 @@ final class ResolveWindow {
       }
     }
     if (!due.isEmpty() && !isTimerRunning) {
-      if (isRepeated && nowNanos - selectionNanos >= MIN_TIMEOUT_NANOS) {
+      if (isRepeated && nowNanos - selectionNanos >= minTimeoutNanos) {
         selectNextReplica(nowNanos);
       }
       isTimerRunning = true;
@@ -172,7 +180,7 @@ final class ResolveWindow {
       batchDigest = null;
       isTimerRunning = false;
       isLastBatchAnswered = true;
-      timeoutCount = nowNanos - startNanos < MIN_TIMEOUT_NANOS ? 0 : timeoutCount;
+      timeoutCount = nowNanos - startNanos < minTimeoutNanos ? 0 : timeoutCount;
     }
   }
 

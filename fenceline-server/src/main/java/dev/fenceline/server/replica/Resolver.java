@@ -59,6 +59,9 @@ final class Resolver {
    */
   private static final long LATE_FOLLOWER_DELAY_MS = 2_000;
 
+  /** If a hot group is slow, its followers have overdue reservations of all other groups at once. */
+  private static final int MAX_FOLLOWER_DIALS_PER_ROUND = 4;
+
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** After this many rounds of a suspension, the interval between requests doubles each time. */
@@ -248,20 +251,23 @@ final class Resolver {
         .values()
         .removeIf(target -> nowNanos - target.window.getLastBatchNanos() > IDLE_TIMEOUT_NANOS);
     targets.keySet().forEach(group -> overdueByGroup.putIfAbsent(group, List.of()));
-    overdueByGroup.forEach(
-        (group, overdue) -> {
-          if (!isGroupIncluded.test(group)) {
-            return;
-          }
-          Target target = getTarget(group, overdue, nowNanos);
-          target.window.update(overdue, nowNanos);
-          // While this group has not ordered an answer, the next would only lengthen its queue.
-          if (isTakeover
-              || !(target.window.isAwaitingReply()
-                  || submitService.isBatchPending(target.answerDigest))) {
-            sendResolves(group, target.window, overdue, nowNanos);
-          }
-        });
+    int dialCount = 0;
+    for (int group : overdueByGroup.keySet().stream().filter(isGroupIncluded::test).toList()) {
+      List<Reservation> overdue = overdueByGroup.getOrDefault(group, List.of());
+      Target target = getTarget(group, overdue, nowNanos);
+      ResolveWindow window = target.window;
+      window.update(overdue, nowNanos);
+      // While this group has not ordered an answer, the next would only lengthen its queue.
+      boolean isBusy = window.isAwaitingReply() || submitService.isBatchPending(target.answerDigest);
+      boolean needsDial =
+          !window.isAwaitingHandshake()
+              && !links.isConnected(Principal.ofReplica(group, window.getReplicaIndex()));
+      boolean mayDial = consensus.isLeader() || dialCount < MAX_FOLLOWER_DIALS_PER_ROUND;
+      if ((isTakeover || !isBusy) && (mayDial || !needsDial)) {
+        sendResolves(group, window, overdue, nowNanos);
+        dialCount += needsDial && window.isAwaitingHandshake() ? 1 : 0;
+      }
+    }
   }
 
   /** The minimum age of the first honest follower bounds how long a leader can ignore a verdict. */
@@ -320,9 +326,11 @@ final class Resolver {
     if (target == null || (distance == 0 && groupEpoch > target.epoch)) {
       int offset = distance == 0 ? 0 : environment.random().nextInt(1, Quorums.GROUP_SIZE);
       int index = (Quorums.getLeaderIndex(groupEpoch) + offset) % Quorums.GROUP_SIZE;
+      long timeoutNanos =
+          links.isNeighbor(group) ? ResolveWindow.NEIGHBOR_TIMEOUT_NANOS : ResolveWindow.REMOTE_TIMEOUT_NANOS;
       target =
           new Target(
-              groupEpoch, new ResolveWindow(distance, index, environment.random(), nowNanos));
+              groupEpoch, new ResolveWindow(distance, index, timeoutNanos, environment.random(), nowNanos));
       targets.put(group, target);
     }
     return target;

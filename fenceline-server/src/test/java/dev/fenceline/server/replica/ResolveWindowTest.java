@@ -29,7 +29,7 @@ final class ResolveWindowTest {
 
   private record Batch(ByteString digest, long timeMs, int replicaIndex, int requestCount) {}
 
-  private ResolveWindow window = new ResolveWindow(0, 0, new Random(1), 0);
+  private ResolveWindow window = new ResolveWindow(0, 0, ResolveWindow.NEIGHBOR_TIMEOUT_NANOS, new Random(1), 0);
   private final List<Batch> batches = new ArrayList<>();
   private List<Reservation> overdue = createReservations(0, BACKLOG_COUNT, 500);
   private long nowMs;
@@ -47,7 +47,7 @@ final class ResolveWindowTest {
 
   @Test
   void rotatesAmongThreeReplicasAsAFollower() {
-    window = new ResolveWindow(1, 5, new Random(1), 0);
+    window = new ResolveWindow(1, 5, ResolveWindow.NEIGHBOR_TIMEOUT_NANOS, new Random(1), 0);
     runFor(13_000);
     assertThat(batches).extracting(Batch::replicaIndex).containsExactly(5, 6, 0, 5, 6, 0);
   }

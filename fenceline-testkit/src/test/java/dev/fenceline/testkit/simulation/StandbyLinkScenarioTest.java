@@ -70,6 +70,20 @@ final class StandbyLinkScenarioTest {
         .allMatch(handshake -> handshake.hasReplicaOf(0));
   }
 
+  /** Only the first two followers of each other group dial it, and each only once. */
+  @Test
+  void opensFewConnectionsWhileTheHotGroupIsSlow() {
+    List<Principal> hotGroup = cluster.listReplicas(0).stream().map(Node::getPrincipal).toList();
+    List<Principal> remoteReplicas =
+        cluster.getConfig().getPrincipals(Principal.Role.REPLICA).stream()
+            .filter(replica -> replica.group() >= HotBerthLoad.GROUPS_PER_TERMINAL)
+            .toList();
+    cluster.getNetwork().delayLinks(hotGroup, remoteReplicas, Duration.ofSeconds(2).toNanos());
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(handshakes.stream().filter(handshake -> handshake.acceptor.isReplicaOf(0)))
+        .hasSizeBetween(1, 2 * (GROUP_COUNT - HotBerthLoad.GROUPS_PER_TERMINAL));
+  }
+
   /** Each of those groups must change its leader once, and no other group at all. */
   private void killLeaders(IntPredicate isAffected) {
     List<Integer> expectedLeaders =
