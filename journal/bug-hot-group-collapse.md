@@ -2,6 +2,8 @@
 
 **Mostly fixed.** The group now recovers by itself, but a leader change can still cost it up to 20 s of refusals.
 
+[Standby links](standby-links.md) and [a new resolver](resolver-flow-control.md) have since replaced the fix below.
+
 ## How it showed
 
 On [500 machines](scale-run.md), without any fault, about 250 decisions a second failed from 5 s after the hot berth's start. They were those of its group, which shares decisions with all 99 others.

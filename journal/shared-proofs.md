@@ -56,3 +56,26 @@ A follower would also vote for a proof that it cannot export, so the fork detect
 
 A participant keeps its vote up to 150 ms longer, within its quota. If it has missed a vote, it also applies the commit that much later; a subscriber is therefore never made to wait.
 A leader that fails loses the verdicts that it has deferred, and the participants ask for them after 500 ms.
+
+## Later: groups that share few decisions
+
+A hot group has a decision with each of 99 groups only every 130 ms to 2 s, so its deferred verdicts mostly left alone. They were 40% of the hot berth's incoming proofs.
+**They now wait 200 to 300 ms instead of 50 to 150.** The simulator had 100 groups and free CPU time; counts are for each decision, at the hot group, from one seed.
+
+| load | deferral from | packets from other groups | the leader's signature checks | a follower's |
+| --- | --- | --- | --- | --- |
+| 750 debits/s on one account | 50 ms | 1.45 | 9.1 | 7.8 |
+| | **200 ms** | 1.15 | 7.6 | 6.3 |
+| | 350 ms | 1.05 | 7.1 | 5.8 |
+| the hot berth | 50 ms | 1.26 | 14.7 | 11.0 |
+| | **200 ms** | 1.22 | 14.5 | 10.9 |
+
+Four groups of one terminal at 600 decisions/s gain nothing, since their next frame comes sooner. The homes in the table are otherwise idle; one with a block every 12 ms exceeds the 16 chained receipts after 190 ms, and then saves only the packet.
+At 350 ms the verdict would race with the resolver. `SharedProofScenarioTest` counts 21 proofs for 20 decisions, and 40 before. A participant that has missed a vote applies the commit up to 150 ms later than it did.
+
+| also tried | result |
+| --- | --- |
+| One connection for a sparse pair | A script sent two votes and a verdict every 0.5 s over loopback: 6 packets on two connections, and 5.8 on one. Linux acknowledges at once after an idle period. Clearing `TCP_QUICKACK` gave 5.6, and was not built. |
+| No deferral for such a pair | 5.0 packets, but a proof for every verdict. |
+| The participant fetches such verdicts in bulk, every few seconds | By arithmetic it saves the hot berth's leader 1.5% of a core, and every home orders a request. Not built. |
+| Fewer packets for ledger shards | One real group with a shard and a standby, at 150 decisions/s, by `ss`: each exchanges 4 or 5 packets a second with the leader, and a request and a page for each block with one follower. The request carries the TCP acknowledgement, so none is spare. A standby that polls less often would delay delivery when its shard is lost. |

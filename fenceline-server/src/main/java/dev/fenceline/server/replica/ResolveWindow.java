@@ -65,7 +65,12 @@ final class ResolveWindow {
   private boolean isLastBatchAnswered = true;
 
   /** {@code leaderDistance} is that of the asking replica from its own leader. */
-  ResolveWindow(int leaderDistance, int firstReplicaIndex, long minTimeoutNanos, RandomGenerator random, long nowNanos) {
+  ResolveWindow(
+      int leaderDistance,
+      int firstReplicaIndex,
+      long minTimeoutNanos,
+      RandomGenerator random,
+      long nowNanos) {
     this.leaderDistance = leaderDistance;
     this.minTimeoutNanos = minTimeoutNanos;
     this.random = random;
@@ -119,7 +124,8 @@ final class ResolveWindow {
     requestsByAttempt.replaceAll(
         (_, request) ->
             request.batchDigest.equals(batchDigest)
-                ? new SentRequest(request.attempt, request.batchDigest, request.replicaIndex, nowNanos)
+                ? new SentRequest(
+                    request.attempt, request.batchDigest, request.replicaIndex, nowNanos)
                 : request);
     isTimerRunning = false;
     batchDigest = null;

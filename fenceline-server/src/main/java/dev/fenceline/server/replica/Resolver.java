@@ -59,7 +59,9 @@ final class Resolver {
    */
   private static final long LATE_FOLLOWER_DELAY_MS = 2_000;
 
-  /** If a hot group is slow, its followers have overdue reservations of all other groups at once. */
+  /**
+   * If a hot group is slow, its followers have overdue reservations of all other groups at once.
+   */
   private static final int MAX_FOLLOWER_DIALS_PER_ROUND = 4;
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -258,7 +260,8 @@ final class Resolver {
       ResolveWindow window = target.window;
       window.update(overdue, nowNanos);
       // While this group has not ordered an answer, the next would only lengthen its queue.
-      boolean isBusy = window.isAwaitingReply() || submitService.isBatchPending(target.answerDigest);
+      boolean isBusy =
+          window.isAwaitingReply() || submitService.isBatchPending(target.answerDigest);
       boolean needsDial =
           !window.isAwaitingHandshake()
               && !links.isConnected(Principal.ofReplica(group, window.getReplicaIndex()));
@@ -327,10 +330,13 @@ final class Resolver {
       int offset = distance == 0 ? 0 : environment.random().nextInt(1, Quorums.GROUP_SIZE);
       int index = (Quorums.getLeaderIndex(groupEpoch) + offset) % Quorums.GROUP_SIZE;
       long timeoutNanos =
-          links.isNeighbor(group) ? ResolveWindow.NEIGHBOR_TIMEOUT_NANOS : ResolveWindow.REMOTE_TIMEOUT_NANOS;
+          links.isNeighbor(group)
+              ? ResolveWindow.NEIGHBOR_TIMEOUT_NANOS
+              : ResolveWindow.REMOTE_TIMEOUT_NANOS;
       target =
           new Target(
-              groupEpoch, new ResolveWindow(distance, index, timeoutNanos, environment.random(), nowNanos));
+              groupEpoch,
+              new ResolveWindow(distance, index, timeoutNanos, environment.random(), nowNanos));
       targets.put(group, target);
     }
     return target;

@@ -23,7 +23,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class ResultSubscriber {
   /** A verdict may still be deferred when its copy is fetched. */
-  private static final long MIN_WAIT_NANOS = ResultForwarder.MAX_DEFERRAL_NANOS + Replica.TICK_NANOS;
+  private static final long MIN_WAIT_NANOS =
+      ResultForwarder.MAX_DEFERRAL_NANOS + Replica.TICK_NANOS;
 
   /** Results from before a subscription are fetched for about this time after it. */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -29,7 +29,8 @@ final class ResolveWindowTest {
 
   private record Batch(ByteString digest, long timeMs, int replicaIndex, int requestCount) {}
 
-  private ResolveWindow window = new ResolveWindow(0, 0, ResolveWindow.NEIGHBOR_TIMEOUT_NANOS, new Random(1), 0);
+  private ResolveWindow window =
+      new ResolveWindow(0, 0, ResolveWindow.NEIGHBOR_TIMEOUT_NANOS, new Random(1), 0);
   private final List<Batch> batches = new ArrayList<>();
   private List<Reservation> overdue = createReservations(0, BACKLOG_COUNT, 500);
   private long nowMs;

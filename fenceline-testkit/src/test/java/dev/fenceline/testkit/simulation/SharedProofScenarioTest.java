@@ -50,7 +50,9 @@ final class SharedProofScenarioTest {
     assertThat(resolveBatchCount).isZero();
   }
 
-  /** A hot group at 750 decisions a second has one with each of 99 groups at about this interval. */
+  /**
+   * A hot group at 750 decisions a second has one with each of 99 groups at about this interval.
+   */
   @Test
   void needsOneProofForEachDecisionAtIntervalsOf150Ms() {
     for (int count = 0; count < 20; count++) {
@@ -58,7 +60,8 @@ final class SharedProofScenarioTest {
       cluster.runFor(Duration.ofMillis(150));
     }
     scenario.awaitSettlement();
-    assertThat(sentResults.stream().map(results -> results.getProof().getSignaturesList()).distinct())
+    assertThat(
+            sentResults.stream().map(results -> results.getProof().getSignaturesList()).distinct())
         .hasSize(20 + 1);
     assertThat(resolveBatchCount).isZero();
   }
