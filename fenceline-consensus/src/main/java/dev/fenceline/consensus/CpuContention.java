@@ -6,18 +6,20 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures how much other work delays this replica's event loop. Work on its own host lengthens its
- * block interval, and other virtual machines make it a poor leader. The loop's own work does
- * neither. See journal/block-interval.md.
+ * Measures how much other work delays this replica's event loop. A busy host lengthens its block
+ * interval, and other virtual machines make it a poor leader. See journal/block-interval.md.
  */
 final class CpuContention {
   private static final long SAMPLE_INTERVAL_NANOS = 500_000_000;
 
-  /** The multiple rises if the loop waits for a core for this share of the time, times itself. */
-  private static final int RISING_WAIT_PERCENT = 12;
+  // By multiple, from 1. The host's busy share after a fall is below the share for the next rise.
+  private static final int[] RISING_BUSY_PERCENTS = {60, 70, 100};
+  private static final int[] FALLING_BUSY_PERCENTS = {0, 40, 50};
 
-  /** It falls below this share, times the next lower multiple. That at most doubles the share. */
-  private static final int FALLING_WAIT_PERCENT = 5;
+  /** A loop that seldom waits for a core gains nothing from a longer interval on a busy host. */
+  private static final int RISING_WAIT_PERCENT = 10;
+
+  private static final int FALLING_WAIT_PERCENT = 4;
 
   /** A shorter mean does not predict the next minutes, and so rotates the leadership. */
   private static final int STOLEN_SMOOTHING_SAMPLES = 120;
@@ -62,14 +64,17 @@ final class CpuContention {
   }
 
   private void addSample(CpuTimes sample, long elapsedNanos) {
+    long tickCount = sample.idleTicks() + sample.busyTicks();
+    double busyPercent = 100.0 * sample.busyTicks() / Math.max(1, tickCount);
     double waitPercent = 100.0 * sample.loopWaitNanos() / elapsedNanos;
-    if (waitPercent > RISING_WAIT_PERCENT * intervalMultiple) {
+    if (busyPercent > RISING_BUSY_PERCENTS[intervalMultiple - 1]
+        && waitPercent > RISING_WAIT_PERCENT) {
       intervalMultiple = Math.min(intervalMultiple + 1, Limits.MAX_BLOCK_INTERVAL_MULTIPLE);
-    } else if (waitPercent < FALLING_WAIT_PERCENT * (intervalMultiple - 1)) {
-      intervalMultiple--;
+    } else if (busyPercent < FALLING_BUSY_PERCENTS[intervalMultiple - 1]
+        || waitPercent < FALLING_WAIT_PERCENT) {
+      intervalMultiple = Math.max(intervalMultiple - 1, 1);
     }
 
-    long tickCount = sample.idleTicks() + sample.busyTicks();
     if (100 * sample.idleTicks() > MIN_IDLE_PERCENT * tickCount) {
       double busyTicks =
           Math.max((double) sample.busyTicks(), MIN_BUSY_PERCENT * tickCount / 100.0);

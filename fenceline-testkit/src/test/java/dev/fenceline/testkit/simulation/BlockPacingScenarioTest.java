@@ -25,18 +25,23 @@ final class BlockPacingScenarioTest {
 
   @ParameterizedTest
   @CsvSource({
-    "V5, 0, 75, 91",
-    "V5, 11, 75, 91",
-    "V5, 20, 37, 52",
-    "V5, 90, 25, 36",
-    "V4, 90, 75, 91"
+    "V5, 0, 0, 75, 91",
+    "V5, 9, 0, 75, 91",
+    "V5, 30, 45, 75, 91",
+    "V5, 20, 35, 37, 52",
+    "V5, 20, 10, 25, 36",
+    "V4, 90, 0, 75, 91"
   })
   void makesOneBlockInEachIntervalForTwoBusyCoordinators(
-      ProtocolVersion version, int waitPercent, long minBlockCount, long maxBlockCount) {
+      ProtocolVersion version,
+      int waitPercent,
+      int idlePercent,
+      long minBlockCount,
+      long maxBlockCount) {
     SimulatedCluster cluster =
         new Scenario(ClusterPlan.createDefault(1).withInitialVersion(version)).cluster;
     cluster.getCoordinator(1).getHost().moveClock(2);
-    cluster.getLeader(0).getHost().setCpuCounterRates(waitPercent, 50, 0);
+    cluster.getLeader(0).getHost().setCpuCounterRates(waitPercent, idlePercent, 0);
     scheduleDecisions(cluster, 2000, 4);
     cluster.runFor(Duration.ofSeconds(3));
 

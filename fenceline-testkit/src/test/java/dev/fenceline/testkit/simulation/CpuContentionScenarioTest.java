@@ -34,13 +34,13 @@ final class CpuContentionScenarioTest {
   }
 
   @Test
-  void shortensTheIntervalOnlyOnceTheWaitIsWellBelowItsThreshold() {
+  void shortensTheIntervalOnlyOnceTheHostIsWellBelowItsThreshold() {
     DecisionLoad load = startLoad(ProtocolVersion.LATEST, 400, 16);
-    getHost(load, 0).setCpuCounterRates(30, 50, 0);
+    getHost(load, 0).setCpuCounterRates(30, 20, 0);
     assertThat(countBlocksInASecond(load, 6)).isBetween(26L, 32L);
-    getHost(load, 0).setCpuCounterRates(8, 50, 0);
+    getHost(load, 0).setCpuCounterRates(8, 55, 0);
     assertThat(countBlocksInASecond(load, 10)).isBetween(40L, 46L);
-    getHost(load, 0).setCpuCounterRates(2, 50, 0);
+    getHost(load, 0).setCpuCounterRates(8, 65, 0);
     assertThat(countBlocksInASecond(load, 14)).isBetween(75L, 90L);
   }
 
@@ -48,7 +48,7 @@ final class CpuContentionScenarioTest {
   @ValueSource(ints = {30, 150})
   void keepsALeaderWithTheLongestIntervalBesidePromptFollowers(int rate) {
     DecisionLoad load = startLoad(ProtocolVersion.LATEST, rate, 60);
-    getHost(load, 0).setCpuCounterRates(90, 50, 0);
+    getHost(load, 0).setCpuCounterRates(90, 0, 0);
     load.runUntil(70);
 
     assertThat(load.listEpochCauses(0)).isEmpty();

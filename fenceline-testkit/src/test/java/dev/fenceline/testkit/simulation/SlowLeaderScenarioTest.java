@@ -68,7 +68,7 @@ final class SlowLeaderScenarioTest {
   void keepsHonestLeaderWhileACoordinatorAnnouncesFlushesThatItOmits(
       boolean isSentToLeader, int waitPercent) {
     Scenario scenario = new Scenario(ClusterPlan.createDefault(1));
-    scenario.cluster.getLeader(0).getHost().setCpuCounterRates(waitPercent, 50, 0);
+    scenario.cluster.getLeader(0).getHost().setCpuCounterRates(waitPercent, 0, 0);
     List<ReplicaNode> replicas = scenario.cluster.listReplicas(0);
     for (int cycle = 0; cycle < 600; cycle++) {
       submitAbort(scenario, replicas.subList(0, 1), "announcing-" + cycle, 1_000_000);
