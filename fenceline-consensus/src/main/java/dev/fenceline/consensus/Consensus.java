@@ -46,6 +46,9 @@ public interface Consensus {
   /** Returns how long a forwarded request may wait before {@link #onRequestTimeout}. It adapts. */
   long getRequestTimeoutNanos();
 
+  /** Returns the same for a request that more blocks have overtaken than any load explains. */
+  long getOvertakenTimeoutNanos();
+
   /** Reports a small forwarded request's time to commit. A sustained delay deposes the leader. */
   void recordRequestLatency(long latencyNanos);
 

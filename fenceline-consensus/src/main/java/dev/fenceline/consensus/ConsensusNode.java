@@ -159,6 +159,13 @@ public final class ConsensusNode implements Consensus {
   }
 
   @Override
+  public long getOvertakenTimeoutNanos() {
+    return context.countUncommittedEpochs() > 0
+        ? getRequestTimeoutNanos()
+        : context.timeouts.getOvertakenTimeoutNanos();
+  }
+
+  @Override
   public void recordRequestLatency(long latencyNanos) {
     if (epoch.monitor.recordRequestLatency(latencyNanos)) {
       onRequestTimeout("requests are persistently slow");

@@ -247,11 +247,20 @@ final class Timeouts {
 
   /** Returns the time allowed for a commit after {@code failedEpochCount} epochs without one. */
   long getCommitTimeoutNanos(long failedEpochCount, boolean isFirstBlock) {
+    return applyBackoff(getUndoubledTimeoutNanos(), failedEpochCount, isFirstBlock);
+  }
+
+  /** Returns the same for a request that the leader passes over, which only full blocks excuse. */
+  long getOvertakenTimeoutNanos() {
+    return applyBackoff((long) (getUnloadedTimeoutNanos() * load.getVolumeFactor()), 0, false);
+  }
+
+  private long applyBackoff(long timeoutNanos, long failedEpochCount, boolean isFirstBlock) {
     int backoffCount = backoff.getDoublingCount(isFirstBlock, activeNanos);
     long limitNanos = Math.max(maximumNanos, backoffCount > 0 ? backoffMaximumNanos : 0);
     int doublingCount =
         Math.clamp(failedEpochCount, backoffCount, TimeoutBackoff.MAX_DOUBLING_COUNT);
-    return Math.min(limitNanos, getUndoubledTimeoutNanos() << doublingCount);
+    return Math.min(limitNanos, timeoutNanos << doublingCount);
   }
 
   /** Returns the age at which a block with a sealed vote is confirmed directly. */
@@ -283,7 +292,11 @@ final class Timeouts {
   }
 
   private long getUndoubledTimeoutNanos() {
-    return scaleForLoad(scaleForWarmUp(baseNanos) + 6 * getRoundNanos());
+    return scaleForLoad(getUnloadedTimeoutNanos());
+  }
+
+  private long getUnloadedTimeoutNanos() {
+    return scaleForWarmUp(baseNanos) + 6 * getRoundNanos();
   }
 
   private long getRoundNanos() {

@@ -46,6 +46,9 @@ final class PendingBatch {
   boolean isUrgent;
   RequestForwarder.@Nullable Forwarding forwarding;
 
+  /** The committed sequence when it arrived. */
+  long arrivalSequence;
+
   /** The sequence of a valid proposal of the current epoch that holds it, or 0. */
   long proposedSequence;
 

@@ -138,24 +138,22 @@ final class RequestForwarder {
   }
 
   private void checkTimeout(PendingBatch pending, Forwarding forwarding, long now) {
-    long timeoutNanos = consensus.getRequestTimeoutNanos();
-    long blockCount = chain.getCommittedSequence() - forwarding.firstSequence;
     // The block's own timer runs for a proposed batch.
     boolean isProposed = pending.proposedSequence > chain.getCommittedSequence();
     if (!forwarding.isSent) {
-      // A client sends its batch to the leader too, so a copy would only add to the leader's load.
-      if (consensus.isLoaded()
-          && pending.source.role() == Principal.Role.COORDINATOR
-          && (isProposed || blockCount < HELD_BLOCK_COUNT)
-          && now - forwarding.firstNanos < timeoutNanos / 2) {
-        return;
+      if (!isHeld(pending, isProposed, now)) {
+        forwarding.isSent = true;
+        forwarding.restartTimers(now, chain.getCommittedSequence());
+        forwarding.lastNanos = now;
+        sendToLeader(pending);
       }
-      forwarding.isSent = true;
-      forwarding.restartTimers(now, chain.getCommittedSequence());
-      forwarding.lastNanos = now;
-      sendToLeader(pending);
       return;
     }
+    long blockCount = chain.getCommittedSequence() - forwarding.firstSequence;
+    long timeoutNanos =
+        blockCount > EXPLAINED_BLOCK_COUNT && !isProposed
+            ? consensus.getOvertakenTimeoutNanos()
+            : consensus.getRequestTimeoutNanos();
     if (Math.min(blockCount, EXPLAINED_BLOCK_COUNT) > forwarding.explainedBlockCount) {
       forwarding.explainedBlockCount = blockCount;
       forwarding.timeoutStartNanos = now;
@@ -168,6 +166,14 @@ final class RequestForwarder {
       consensus.onRequestTimeout(
           "a forwarded batch of " + pending.batch.sender() + " is not committed");
     }
+  }
+
+  /** A client sends its batch to the leader too, so a copy would only add to the leader's load. */
+  private boolean isHeld(PendingBatch pending, boolean isProposed, long now) {
+    return consensus.isLoaded()
+        && pending.source.role() == Principal.Role.COORDINATOR
+        && (isProposed || chain.getCommittedSequence() - pending.arrivalSequence < HELD_BLOCK_COUNT)
+        && now - pending.arrivalNanos < consensus.getRequestTimeoutNanos() / 2;
   }
 
   private void sendToLeader(PendingBatch pending) {

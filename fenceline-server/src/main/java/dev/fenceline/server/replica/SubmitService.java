@@ -308,6 +308,7 @@ final class SubmitService {
     }
     // A follower times what it forwards, so a client's announced flush must not delay it.
     pending.isUrgent = submit.getIsUrgent() || (isForwarded && source.isReplicaOf(self.group()));
+    pending.arrivalSequence = chain.getCommittedSequence();
     pool.addBatch(pending);
     // Claims and reports wait for a block of commits, so that they add none under load.
     if (!isForwarded

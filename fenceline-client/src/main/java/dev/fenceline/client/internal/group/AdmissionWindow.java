@@ -33,6 +33,9 @@ public final class AdmissionWindow {
   /** This many requests may wait for a stopped group. */
   private static final int STALLED_REQUEST_COUNT = 64;
 
+  /** A backlog up to this count may be twice as old as a larger one, since it can be chance. */
+  private static final int SMALL_BACKLOG_COUNT = 32;
+
   /** An outage leaves a backlog of at most this many times the limit. */
   private static final int MAX_STALL_OCCUPANCY = 3;
 
@@ -148,7 +151,8 @@ public final class AdmissionWindow {
     }
     excessStart = excessNanos == 0 ? backlog : excessStart;
     excessNanos += Timing.TICK_NANOS;
-    if (excessNanos < Timing.BACKLOG_GROWTH_NANOS || ageNanos < Timing.STALL_NANOS / 2) {
+    long minAgeNanos = Timing.STALL_NANOS / (backlog.getCount() > SMALL_BACKLOG_COUNT ? 2 : 1);
+    if (excessNanos < Timing.BACKLOG_GROWTH_NANOS || ageNanos < minAgeNanos) {
       return false;
     }
     excessNanos = 0;
