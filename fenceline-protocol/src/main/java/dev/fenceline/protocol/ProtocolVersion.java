@@ -78,6 +78,10 @@ public enum ProtocolVersion {
     return isAtLeast(V4);
   }
 
+  public boolean namesRefusedRelayRequest() {
+    return isAtLeast(V5);
+  }
+
   public boolean reportsSyncLatency() {
     return isAtLeast(V5);
   }

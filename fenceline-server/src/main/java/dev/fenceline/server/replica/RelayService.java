@@ -35,8 +35,6 @@ final class RelayService {
   private static final int MAX_REPLY_BYTES_PER_TICK = 64 << 10;
   private static final int MIN_CHARGED_BYTES = 4 << 10;
 
-  private static final Frame REFUSAL =
-      Frame.newBuilder().setRelayRefusal(RelayRefusal.getDefaultInstance()).build();
 
   private record SessionId(int coordinator, long id) {}
 
@@ -169,7 +167,9 @@ final class RelayService {
     }
     Session session = sessionsByClient.get(connection);
     if (session == null || !chargeRequest(session, request.getSerializedSize())) {
-      connection.send(REFUSAL);
+      boolean isNamed = environment.config().getProtocolVersion().namesRefusedRelayRequest();
+      var refusal = RelayRefusal.newBuilder().setSequence(isNamed ? request.getSequence() : 0);
+      connection.send(Frame.newBuilder().setRelayRefusal(refusal).build());
       return;
     }
     RelayRequest forwarded =

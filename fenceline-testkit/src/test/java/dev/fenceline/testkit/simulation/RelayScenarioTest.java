@@ -72,6 +72,19 @@ final class RelayScenarioTest {
     assertThat(frames).isEmpty();
   }
 
+  /** The leader's burst has room for 128 reads, of two frames each. */
+  @Test
+  void repeatsOnlyTheReadsThatTheLeaderHasRefusedToRelay() {
+    startCluster(Map.of());
+    recordFrames(Frame::hasRead);
+    FencelineClient client = scenario.cluster.getCoordinator(0).getClient();
+    IntStream.range(0, 160)
+        .mapToObj(_ -> client.readResource(Scenario.getBerth(0)))
+        .toList()
+        .forEach(scenario::awaitResult);
+    assertThat(frames).filteredOn(frame -> frame.receiver().equals(LEADER)).hasSizeBetween(1, 40);
+  }
+
   @Test
   void bypassesLeaderThatDropsRequestsAndThenSuspendsTheRelay() {
     startCluster(Map.of());

@@ -118,7 +118,7 @@ public final class GroupSession {
       case RELAY_REPLY -> onRelayReply(frame.getRelayReply());
       case RELAY_REFUSAL -> {
         if (router.isRelayAvailable() && replicaIndex == view.getLeaderIndex()) {
-          requests.suspendRelay();
+          requests.suspendRelay(frame.getRelayRefusal().getSequence());
         }
       }
       case EVIDENCE -> forkDetector.observeEvidence(frame.getEvidence());

@@ -11,6 +11,9 @@ public abstract class PendingRequest {
   long sentAtNanos;
   long timeoutNanos;
 
+  /** On the relay, the sequence of its last frame. */
+  long relaySequence;
+
   // These two are on the clock of Ticker.getResponsiveNanos.
   long addedAtNanos;
   long retryAtNanos;

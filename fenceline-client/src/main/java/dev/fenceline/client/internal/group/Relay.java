@@ -49,6 +49,10 @@ final class Relay {
     return true;
   }
 
+  long getLastSequence() {
+    return sequence;
+  }
+
   void discardKey(int replicaIndex) {
     authenticators[replicaIndex] = null;
   }

@@ -61,6 +61,7 @@ public final class RequestTable {
 
   void addRequest(Object id, PendingRequest request, Route route, long timeoutNanos) {
     request.route = route;
+    request.relaySequence = router.getLastRelaySequence();
     request.sentAtNanos = ticker.getNowNanos();
     request.timeoutNanos = timeoutNanos;
     request.addedAtNanos = ticker.getResponsiveNanos();
@@ -129,21 +130,24 @@ public final class RequestTable {
   }
 
   /** Sends to all 7 replicas the requests that depend on {@code failedRoute}. */
-  private void bypassRoute(Route failedRoute) {
+  private void bypassRoute(Route failedRoute, long minRelaySequence) {
     for (PendingRequest request : requestsById.values()) {
-      if (request.route == failedRoute) {
+      if (request.route == failedRoute && request.relaySequence >= minRelaySequence) {
         request.switchToDirectRoute();
         request.retryAtNanos = ticker.getResponsiveNanos() + request.timeoutNanos;
       }
     }
   }
 
-  /** Bypasses the relay for the pending requests, and for new ones while it is suspected. */
-  void suspendRelay() {
+  /**
+   * Bypasses the relay for the pending requests from {@code minRelaySequence} on, and for new ones
+   * while it is suspected.
+   */
+  void suspendRelay(long minRelaySequence) {
     if (view.getLeaderIndex() != GroupView.NO_REPLICA) {
       health.suspectReplicas(ReplicaHealth.Duty.RELAY, 1 << view.getLeaderIndex());
     }
-    bypassRoute(Route.RELAY);
+    bypassRoute(Route.RELAY, minRelaySequence);
   }
 
   /** Resends what a replica should hold, since it may have dropped it. */
@@ -167,8 +171,8 @@ public final class RequestTable {
     }
     if (leaderBypassNanos != null && ticker.getResponsiveNanos() - leaderBypassNanos >= 0) {
       leaderBypassNanos = null;
-      bypassRoute(Route.RELAY);
-      bypassRoute(Route.LEADER);
+      bypassRoute(Route.RELAY, 0);
+      bypassRoute(Route.LEADER, 0);
     }
     int launchCount = 0;
     long batchAgeNanos = 0;
@@ -194,7 +198,7 @@ public final class RequestTable {
       }
       if (request.route == Route.RELAY && count > 0) {
         retransmitRequest(request, nowNanos);
-        suspendRelay();
+        suspendRelay(0);
       } else if (request.route != Route.RELAY
           // Liars can make a lost request seem answered, so the budget may only delay its copy.
           || ageNanos >= Timing.MAX_TIMEOUT_NANOS

@@ -100,6 +100,10 @@ public final class Router {
     return ALL_REPLICAS;
   }
 
+  long getLastRelaySequence() {
+    return relay.getLastSequence();
+  }
+
   /** Writes the leader's queued and deferred frames now. */
   void flushToLeader() {
     if (view.getLeaderIndex() != GroupView.NO_REPLICA) {
