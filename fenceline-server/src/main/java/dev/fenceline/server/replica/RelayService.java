@@ -35,7 +35,6 @@ final class RelayService {
   private static final int MAX_REPLY_BYTES_PER_TICK = 64 << 10;
   private static final int MIN_CHARGED_BYTES = 4 << 10;
 
-
   private record SessionId(int coordinator, long id) {}
 
   /** One client connection that has sent a key. */

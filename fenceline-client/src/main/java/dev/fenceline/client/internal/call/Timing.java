@@ -84,6 +84,9 @@ public final class Timing {
   /** A group is late at this delay, and is then given only the work that it answers in it. */
   public static final long TARGET_DELAY_NANOS = toNanos(300);
 
+  /** A group that is slower than this may vote before the other groups of an attempt. */
+  public static final long LATE_VOTE_NANOS = toNanos(100);
+
   /** The limits on a request's age allow for this round trip within a group. */
   public static final long LOCAL_ROUND_TRIP_NANOS = toNanos(15);
 

@@ -1,6 +1,7 @@
 package dev.fenceline.client.internal.decision;
 
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.group.GroupSession;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.Submission;
@@ -35,7 +36,7 @@ final class ParallelRun extends AttemptRun {
   protected void sendRequests() {
     deferredGroups.add(plan.home());
     deferredGroups.addAll(plan.participants());
-    lateGroups = deferredGroups.stream().filter(this::votesFirst).toList();
+    lateGroups = selectLateGroups(deferredGroups);
     deferredGroups.removeAll(lateGroups);
     lateGroups.forEach(this::requestFirstVote);
     sendDeferredRequests();
@@ -52,15 +53,32 @@ final class ParallelRun extends AttemptRun {
     }
   }
 
-  /** A reserved lease blocks its rivals, so its group must not wait for the others' votes. */
-  private boolean votesFirst(GroupSession session) {
-    return session.commitWindow.isLate()
-        && plan.listParts(session.group).stream()
-            .flatMap(part -> PartCodec.decodePart(part.bytes).stream())
-            .allMatch(
-                effect ->
-                    effect instanceof Effect.PostLedgerLine
-                        || effect instanceof Effect.ExternalCommand);
+  /**
+   * Returns the groups that are over twice as slow as the others. It returns none if they would
+   * hold leases or versions meanwhile, which block their rivals.
+   */
+  private List<GroupSession> selectLateGroups(List<GroupSession> groups) {
+    long slowestNanos =
+        groups.stream().mapToLong(ParallelRun::estimateLatencyNanos).max().orElseThrow();
+    if (slowestNanos < Timing.LATE_VOTE_NANOS) {
+      return List.of();
+    }
+    List<GroupSession> slowGroups =
+        groups.stream().filter(group -> estimateLatencyNanos(group) > slowestNanos / 2).toList();
+    return slowGroups.stream().allMatch(this::hasOnlyAppends) ? slowGroups : List.of();
+  }
+
+  private static long estimateLatencyNanos(GroupSession session) {
+    return session.commitWindow.estimateLatencyNanos();
+  }
+
+  private boolean hasOnlyAppends(GroupSession session) {
+    return plan.listParts(session.group).stream()
+        .flatMap(part -> PartCodec.decodePart(part.bytes).stream())
+        .allMatch(
+            effect ->
+                effect instanceof Effect.PostLedgerLine
+                    || effect instanceof Effect.ExternalCommand);
   }
 
   private void requestFirstVote(GroupSession session) {

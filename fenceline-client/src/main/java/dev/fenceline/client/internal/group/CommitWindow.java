@@ -92,13 +92,8 @@ public final class CommitWindow {
     waiters.remove(waiter);
   }
 
-  /** Returns whether a recent request has missed the target delay, and the group is still slow. */
-  public boolean isLate() {
-    return ticker.getNowNanos() - promptAtNanos < 0
-        && getDelayNanos() > health.getTargetDelayNanos() / 2;
-  }
-
-  private long getDelayNanos() {
+  /** Returns how long the group will probably take for a new request. */
+  public long estimateLatencyNanos() {
     return Math.max(batchAgeNanos, health.getRecentLatencyNanos());
   }
 
@@ -181,7 +176,7 @@ public final class CommitWindow {
   private double computeRoom() {
     decayRecentCost();
     long targetNanos = health.getTargetDelayNanos();
-    long delayNanos = getDelayNanos();
+    long delayNanos = estimateLatencyNanos();
     if (delayNanos > targetNanos && batchCount >= MAX_LATE_BATCH_COUNT) {
       return 0;
     }
