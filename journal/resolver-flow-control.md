@@ -31,11 +31,14 @@ In the outage, the hot group has no quorum for 30 s. In the overload, a hot acco
 | a follower rotates among 3 | 504 | 686 | 3,060 | 2,910 | 5,435 |
 | **that, 3.2 s for other terminals, and 4 dials a round** | 348 | 661 | 2,169 | 1,570 | 8,577 |
 
+With the round's overload control as well (`2631f3c0`), that overload has 110 batches, 221 handshakes, 9,320 commits, no refusal and no leader change.
+
 **My wrong guess** was that fewer batches mean less load. Each timeout moves to a replica without a connection, and a handshake costs as much as 20 packets. The first two versions therefore made a slow hot group slower than the old resolver did.
 A timeout of 1 s also missed the limit of 5 s in the test with liars, because rounds start on ticks, 300 ms apart.
 
 **Tests.** `ResolveBackoffScenarioTest` now passes. In `ResolveFlowScenarioTest`, the old resolver sends 56 batches in an outage where 45 are allowed, orders 8 blocks of answers that it has already, asks twice as a new leader, and never subscribes in a slow group.
-`StandbyLinkScenarioTest.opensFewConnectionsWhileTheHotGroupIsSlow` fails with 800 ms for other terminals. `ResolveWindowTest` has the schedule. The limit of 4 dials has no test of its own.
+`StandbyLinkScenarioTest.opensFewConnectionsWhileTheHotGroupIsSlow` allows 24 handshakes, and counts 100 with 800 ms for other terminals. `ResolveWindowTest` has the schedule. The limit of 4 dials has no test of its own.
+The planted bug that discards late replies survived 1,200 seeds, presumably because the timeout now outgrows the delay, so it also keeps the timeout fixed.
 
 ## Cost
 
