@@ -1,6 +1,7 @@
 # The hot berth's group collapsed among 100 groups
 
 **Mostly fixed.** The group now recovers by itself, but a leader change can still cost it up to 20 s of refusals.
+See [overload control](overload-control.md) for the later fix of its leader changes.
 
 [Standby links](standby-links.md) and [a new resolver](resolver-flow-control.md) have since replaced the fix below.
 

@@ -1,6 +1,6 @@
 # Overload collapses once commits take over a second
 
-**Partly fixed.** The client no longer multiplies the load of a slow group. Admission still starts too late with dozens of coordinators, so their commits time out.
+**Fixed.** The client no longer multiplies the load of a slow group. [Overload control](overload-control.md) has since fixed what the last section lists.
 
 ## How it showed
 

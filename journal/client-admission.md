@@ -1,5 +1,7 @@
 # Refusing work before a group drowns
 
+[Overload control](overload-control.md) has replaced the rules below.
+
 ## Problem
 
 A fixed limit on unfinished calls (`maxRequestCount`, 4,096) has two faults, both found by arithmetic before

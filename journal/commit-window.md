@@ -1,5 +1,7 @@
 # The commit window
 
+[Overload control](overload-control.md) has replaced the rules below.
+
 ## Problem
 
 Goodput collapsed as soon as a load passed the capacity. In a ramp on 4 groups and 14 cores, it fell from 5,700 to 2,100 commits/s within 10 s, and needed 10 s more to recover.
