@@ -23,7 +23,7 @@ Without refusals the group sustains about 250/s; larger batches raise that under
 | followers hold their copies | 341 | 0 | 0 | 22 |
 | blocks restart a forwarded batch's timer | 328 | 0 | 0 | 24 |
 
-The last two gain nothing in this case. Holding cut the copies at the leader from about 250 to under 100 a second before probes were thinned. Restarting is for a leader with one coordinator, which gets no load factor; no run isolates it.
+The last two gain nothing in this case. Holding proposed batches too cut the copies at the leader from about 250 to under 100 a second before probes were thinned. Restarting is for a leader with one coordinator, which gets no load factor; no run isolates it.
 
 Real processes, with `bin/measure-hot-group`: 25 senders, and a leader with a seventh of a core. Cells are for 150, 400 and 1,200 debits/s, one run each, on a busy machine.
 
@@ -51,7 +51,7 @@ Delivery was worst below saturation, where a group voted first only after it had
 | Voting first also with leases | Not tried. The lease would block its rivals for one more round of the slow group. |
 
 **A second collapse** appeared in one run of four, with 1 block a second. A commit that had passed the window found its group stalled, renewed its launch, and so took no room. The whole queue leaked that way, and then attempted at once.
-A pass is now void once the commit awaits a launch. With that, and with copies that omit acknowledged parts, 11 further runs had no timeout.
+A pass is now void once the commit awaits a launch. With that, and with copies that omit acknowledged parts, 10 further runs had no timeout.
 
 ## Lying leaders
 

@@ -50,7 +50,10 @@ final class LeaderProbe {
       return Mode.LEADER;
     }
     long intervalNanos =
-        (long) Math.min(Timing.PROBE_INTERVAL_NANOS / share, Timing.MAX_PROBE_INTERVAL_NANOS);
+        (long)
+            Math.min(
+                (double) Timing.PROBE_INTERVAL_NANOS / share,
+                (double) Timing.MAX_PROBE_INTERVAL_NANOS);
     // Only an unbroken series of probes counts, so that separate stalls do not add up.
     fastProbeCount = nowNanos - nextProbeNanos > intervalNanos ? 0 : fastProbeCount;
     nextProbeNanos = nowNanos + intervalNanos;
