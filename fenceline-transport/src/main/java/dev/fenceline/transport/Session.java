@@ -99,7 +99,7 @@ final class Session extends ByteToMessageDecoder {
     this.authenticator = authenticator;
     this.changes = changes;
     this.owner = owner;
-    timeSlice = new TimeSlice(loop);
+    timeSlice = new TimeSlice(loop, null);
     channel
         .config()
         .setRecvByteBufAllocator(
@@ -129,10 +129,11 @@ final class Session extends ByteToMessageDecoder {
 
   /** Returns whether a frame may be delivered now. If not, reading pauses until a later slice. */
   boolean tryContinueInput() {
-    if (timeSlice.isExhausted() && !isInputPaused) {
+    TimeSlice exhaustedSlice = timeSlice.findExhaustedSlice();
+    if (exhaustedSlice != null && !isInputPaused) {
       isInputPaused = true;
       channel.config().setAutoRead(false);
-      timeSlice.addPausedSession(this);
+      exhaustedSlice.addPausedSession(this);
     }
     return !isInputPaused;
   }
@@ -441,7 +442,7 @@ final class Session extends ByteToMessageDecoder {
   /** The last frames of a closed socket get one slice of their own, and the rest is dropped. */
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
-    timeSlice = new TimeSlice(loop);
+    timeSlice = new TimeSlice(loop, null);
     isInputPaused = false;
     super.channelInactive(context);
   }
