@@ -57,7 +57,6 @@ final class NodeContext {
   final boolean isAuxiliary;
   final NodeLoop loop;
   InputQueue.@Nullable Worker worker;
-  private final TimeSlice clientSlice;
   private final EventLoop eventLoop;
   private final Keyring keyring;
   private final TlsContext tls;
@@ -85,7 +84,6 @@ final class NodeContext {
     this.membership = membership;
     ownKey = membership.getConfig().getPublicKey(principal);
     loop = new NodeLoop(eventLoop);
-    this.clientSlice = TimeSlice.createSharedSlice(loop);
     budget = new BufferBudget(principal);
     files = new MembershipFiles(directory, membership, loop);
     membership.addListener(config -> applyMembership());
@@ -139,9 +137,7 @@ final class NodeContext {
     }
     session.setPeerLimits(
         FrameLimits.getRole(peer, principal, isServer),
-        timeSlices.computeIfAbsent(
-            peer,
-            key -> new TimeSlice(loop, peer.role() == Principal.Role.REPLICA ? null : clientSlice)),
+        timeSlices.computeIfAbsent(peer, key -> new TimeSlice(loop)),
         hasBudget ? budget : null);
   }
 

@@ -99,7 +99,7 @@ final class Session extends ByteToMessageDecoder {
     this.authenticator = authenticator;
     this.changes = changes;
     this.owner = owner;
-    timeSlice = new TimeSlice(loop, null);
+    timeSlice = new TimeSlice(loop);
     channel
         .config()
         .setRecvByteBufAllocator(
@@ -129,11 +129,10 @@ final class Session extends ByteToMessageDecoder {
 
   /** Returns whether a frame may be delivered now. If not, reading pauses until a later slice. */
   boolean tryContinueInput() {
-    TimeSlice exhaustedSlice = timeSlice.findExhaustedSlice();
-    if (exhaustedSlice != null && !isInputPaused) {
+    if (timeSlice.isExhausted() && !isInputPaused) {
       isInputPaused = true;
       channel.config().setAutoRead(false);
-      exhaustedSlice.addPausedSession(this);
+      timeSlice.addPausedSession(this);
     }
     return !isInputPaused;
   }
@@ -442,7 +441,7 @@ final class Session extends ByteToMessageDecoder {
   /** The last frames of a closed socket get one slice of their own, and the rest is dropped. */
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
-    timeSlice = new TimeSlice(loop, null);
+    timeSlice = new TimeSlice(loop);
     isInputPaused = false;
     super.channelInactive(context);
   }
