@@ -26,6 +26,9 @@ Four groups on loopback, and the client's thread on a quarter of a core. `bench`
 The 2 s include up to 1.5 s of think time. Both limits on the rate oscillated, since a launch causes its commit a second later, and their admitted commits took 5 to 7 s at the onset, while the replies were starved.
 The queue needs no estimate of the rate: a launch is admitted when another call has run. Its onset took 2.4 s.
 
+One later run of `5ff50806`, with the round's other changes, nearly carried that load: 2,256/s, at 311 / 885 ms. Just above its capacity, a client keeps up to a second of backlog before it refuses.
+On a whole core at 750/s, that build refused nothing in a cold start, or after a `SIGSTOP` of 2 s.
+
 `PlannerBenchmark`, changed to report the admitted commits, with the planner on other cores:
 
 | planner | build | commits/s | p50 / p99, ms | refused by `maxRequestCount` |
