@@ -184,7 +184,21 @@ final class LeaderRanking {
     return preferred.index < leader.index
         && !context.timeouts.isHeavilyLoaded()
         && getFitness(preferred, atNanos) == Fitness.WARM
-        && availableNanos >= Math.min(COMPILATION_NANOS, nowNanos / 2);
+        && availableNanos >= Math.min(COMPILATION_NANOS, nowNanos / 2)
+        && hasQuorumFor(preferred);
+  }
+
+  /**
+   * Members differ in the backoffs that they remember. A handover without a common choice would end
+   * at the next index, whose leader would then try again.
+   */
+  private boolean hasQuorumFor(Member target) {
+    long peerCount =
+        context.listHeardPeers().stream()
+            .map(peer -> peer.claimedPreferredIndex)
+            .filter(index -> index == null || index == target.index)
+            .count();
+    return peerCount >= Quorums.QUORUM - 1;
   }
 
   private void startBackoff(Member member, int addedLevelCount) {

@@ -1,6 +1,7 @@
 package dev.fenceline.consensus;
 
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
@@ -37,6 +38,9 @@ final class NodeContext {
   final LeaderRanking ranking;
   final Candidacy candidacy;
 
+  /** The latest version that this replica knows to be in force. */
+  ProtocolVersion version;
+
   /** Whether the replica may vote, report and answer clients. */
   boolean isActive;
 
@@ -60,7 +64,6 @@ final class NodeContext {
 
   private final Runnable step;
   private boolean sealsVotes;
-  private boolean adaptsToContention;
   private boolean isStepScheduled;
 
   NodeContext(
@@ -101,7 +104,7 @@ final class NodeContext {
   }
 
   private void applyProtocolVersion(ClusterConfig latest) {
-    adaptsToContention = latest.getProtocolVersion().adaptsToCpuContention();
+    version = latest.getProtocolVersion();
     sealsVotes =
         latest.getProtocolVersion().hasSealedVotes()
             && latest.getSetting(Setting.DIRECT_CONFIRMATIONS) == 0;
@@ -113,12 +116,12 @@ final class NodeContext {
   }
 
   int getBlockIntervalMultiple() {
-    return adaptsToContention ? contention.getIntervalMultiple() : 1;
+    return version.adaptsToCpuContention() ? contention.getIntervalMultiple() : 1;
   }
 
   /** Returns the share of stolen time that this replica reports and acts on. */
   int getStolenPercent() {
-    return adaptsToContention ? contention.getStolenPercent() : 0;
+    return version.adaptsToCpuContention() ? contention.getStolenPercent() : 0;
   }
 
   long getEpoch() {

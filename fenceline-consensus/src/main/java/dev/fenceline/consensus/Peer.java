@@ -23,6 +23,9 @@ final class Peer {
   long claimedSyncLatencyNanos;
   long claimedStolenPercent;
 
+  /** The member that it would name in a handover, or null if its status names none. */
+  @Nullable Integer claimedPreferredIndex;
+
   /** Whether its latest status says that it is active and hears this replica. */
   boolean claimsToVote;
 

@@ -69,6 +69,8 @@ final class StatusExchange {
     peer.claimedSyncLatencyNanos =
         Math.clamp(status.getSyncLatencyNanos(), 0, MAX_SYNC_LATENCY_NANOS);
     peer.claimedStolenPercent = Integer.toUnsignedLong(status.getStolenPercent());
+    peer.claimedPreferredIndex =
+        status.hasPreferredLeaderIndex() ? status.getPreferredLeaderIndex() : null;
     long nowMillis = context.scheduler.getWallClockMillis();
     long toleranceMillis = context.config.getSetting(Setting.CLOCK_TOLERANCE_MS);
     long readDelayMillis = context.timeouts.getMaxReadDelayNanos(link.receivedNanos) / 1_000_000;
@@ -192,6 +194,9 @@ final class StatusExchange {
             .setLastVote(lastOwnVote)
             .setWallClockMs(context.scheduler.getWallClockMillis())
             .setClockNanos(nowNanos);
+    if (context.version.reportsPreferredLeader()) {
+      status.setPreferredLeaderIndex(context.ranking.selectPreferred());
+    }
     if (link.peerClockNanos != 0) {
       status.setEchoedClockNanos(link.peerClockNanos + (nowNanos - link.receivedNanos));
     }

@@ -55,6 +55,26 @@ final class LeaderChoiceTests {
   }
 
   @Test
+  void startsNoReturnToAMemberThatOnlyItsFollowersHaveInBackoff() {
+    group.runFor(40 * SECOND);
+    group.replicas.subList(4, 7).forEach(follower -> follower.node.suspectLeader("censorship"));
+    group.waitUntilLeaderIs(1, SECOND);
+    group.getReplica(1).node.startHandover();
+    group.waitUntilLeaderIs(2, 10 * SECOND);
+    // Replica 3 forgets the backoff of replica 0, and then becomes the leader.
+    restartReplica(3);
+    group.runFor(40 * SECOND);
+    group.getReplica(2).kill();
+    group.waitUntilLeaderIs(3, SECOND);
+
+    long epoch = group.getHighestEpoch();
+    group.runFor(200 * SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(epoch);
+    group.waitUntilLeaderIs(0, 300 * SECOND);
+    assertThat(group.getHighestEpoch()).isEqualTo(7);
+  }
+
+  @Test
   void keepsRequestedHandoverForTenMinutes() {
     group.getReplica(0).node.startHandover();
     group.waitUntilLeaderIs(1, SECOND);

@@ -91,6 +91,10 @@ public enum ProtocolVersion {
     return isAtLeast(V5);
   }
 
+  public boolean reportsPreferredLeader() {
+    return isAtLeast(V5);
+  }
+
   public boolean hasConsumerFailover() {
     return isAtLeast(V4);
   }
