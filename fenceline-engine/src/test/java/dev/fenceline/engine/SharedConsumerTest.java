@@ -482,6 +482,48 @@ final class SharedConsumerTest {
     assertThat(takeOver(2, createFiltered(2)).getClaimedCursor()).isLessThan(commandCursor);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsNothingForASubscriberWhileAFilteredInstanceWaits(boolean hasFilter) {
+    addApplications(2, 3, 4, 5);
+    takeOver(2, createUnfiltered(2));
+    assertWaitsFor(2, 3, createFiltered(3));
+    commitCommand();
+    long commandCursor = CommandCursors.createBlockEnd(getSequence());
+    getGroup().acknowledgeBlocks(4);
+
+    revokeConsumer(2);
+
+    FailoverState state =
+        hasFilter ? takeOver(3, createFiltered(3)) : takeOver(5, createUnfiltered(5));
+    assertThat(state.getInstanceId()).isNotZero();
+    assertThat(state.getInheritedCursor()).isLessThan(commandCursor);
+  }
+
+  @Nested
+  final class BusyExecutor {
+    /** The active instance advances between each two polls of consumer 2. */
+    @BeforeEach
+    void restartTwoStandbysWithFilters() {
+      addApplications(2, 3, 4);
+      takeOver(4, createUnfiltered(4));
+      readState(2, createUnfiltered(4));
+      readState(3, createUnfiltered(4));
+      long revision = readState(2, createFiltered(2)).getRevision();
+      advance(4, createUnfiltered(4), /* finishes= */ true);
+      readState(2, createFiltered(2).toBuilder().setRevision(revision).build());
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "A member's scope changes only with the current revision",
+        withExceptions = AssertionError.class)
+    void namesOnlyAConsumerThatHasNotFollowed() {
+      assertThat(submitUpdate(3, createFiltered(3)).getFailover().getConflictingConsumer())
+          .isEqualTo(4);
+    }
+  }
+
   @Test
   void keepsAnUnselectedCommandPendingForAnUnfilteredExecutorThatWaits() {
     addApplications(2, 3);

@@ -311,6 +311,10 @@ final class RecoveryScanner {
    */
   private void addEarlierParts(GroupPlan plan) {
     plan.getLostOutcomesList().forEach(key -> getDecision(key).mayHaveUnknownWinner = true);
+    if (sources.chains.containsKey(plan.getGroup())) {
+      // An infeasible remainder is marked, but is not among the plan's missing parts.
+      plan.getPartialPartsList().forEach(part -> getDecision(part.getDecision()));
+    }
     for (MissingPart missing : plan.getMissingPartsList()) {
       addMissingPart(plan.getGroup(), missing);
       ScannedDecision decision = decisions.get(missing.getDecision());

@@ -5,9 +5,12 @@ import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Attempt;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -282,6 +285,27 @@ class RecoveryPlanTest extends RecoveryTestBase {
     assertThat(resumeGroups(saveHistory(run)).missingNames()).isEmpty();
 
     assertThat(readBalance(0)).isOne();
+  }
+
+  /** The debit needs a credit that waited behind a reservation, and is missing. */
+  @Test
+  void namesAnInfeasibleRemainderAgainAfterAnotherRestore() throws IOException {
+    planner.startDecision(1, false, List.of(List.of(createLine(0))));
+    planner.deliverMessage(0);
+    planner.commitEffects(0, false, createLine(0));
+    Effect debit = new Effect.PostLedgerLine(createLine(0).resource(), -1, 0, "");
+    Planner.Run run = planner.commitEffects(0, false, createLease(0, 0), debit);
+    cluster.recordBlocks(0);
+    loseGroups(0);
+    assertThat(resumeGroups(List.of()).missingNames()).contains(run.getDecision().getName());
+    restoreGroup(0, getSequence(0));
+
+    assertThat(resumeGroups(List.of()).missingNames()).contains(run.getDecision().getName());
+
+    Answer answer =
+        cluster.groups.get(0).readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()));
+    assertThat(answer.getAppliedEffects().getIsRemainderMissing()).isTrue();
+    assertThat(repairParts(saveHistory(run))).doesNotContain(PartStatus.State.REPAIRED);
   }
 
   @Test

@@ -98,6 +98,11 @@ final class Applications {
     return instances.containsKey(consumer);
   }
 
+  /** An instance that waits with another scope counts too. */
+  boolean hasInstances() {
+    return !instances.isEmpty();
+  }
+
   List<Integer> listInstances(FailoverStateOrBuilder state) {
     return streamInstances(state.getScope())
         .filter(

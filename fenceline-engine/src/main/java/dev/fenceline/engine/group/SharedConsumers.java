@@ -486,11 +486,16 @@ public final class SharedConsumers {
     long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
     boolean isPruned = finishedSequence < group.retention.getPrunedSequence();
     boolean isUndeclared = state.getScope() == CommandScope.SCOPE_UNDECLARED;
+    // Each instance continues an unfiltered state, also one that waits with a filter.
+    boolean hasInstance =
+        state.getScope() == CommandScope.SCOPE_ALL
+            ? applications.hasInstances()
+            : !instances.isEmpty();
     long sequence = 0;
     if (isPruned || (isUndeclared && state.getSharedConsumer() != update.getSharedConsumer())) {
       // Under rules version 4, another index would have been a first start too.
       sequence = applications.findStartSequence(sender);
-    } else if (isUndeclared ? !hasKnownMember(state) : instances.isEmpty()) {
+    } else if (isUndeclared ? !hasKnownMember(state) : !hasInstance) {
       sequence = applications.findSubscriberSequence();
     }
     if (sequence > finishedSequence) {
