@@ -9,8 +9,11 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.limit.FrameLimits;
+import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.ReplicaState;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.StatusRequest;
 import dev.fenceline.protocol.wire.ZoneMoveStart;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import java.util.HashMap;
@@ -50,6 +53,16 @@ class ZoneMovePreflightTest {
                 ZoneMovePreflight.createStart(
                     config.withInitialProtocolVersion(ProtocolVersion.V3), "T01/a", null, 1))
         .hasMessageContaining("finalize-upgrade");
+  }
+
+  @Test
+  void fitsTheLongestSelectorIntoAStatusFrame() {
+    StatusRequest request =
+        ZoneMovePreflight.createStatusRequest(
+            START.toBuilder().setSelector("T01/" + "z".repeat(124)));
+    Frame frame = Frame.newBuilder().setStatus(request.toBuilder().setRequestId(-1)).build();
+
+    assertThat(FrameLimits.isOversized(frame)).isFalse();
   }
 
   @Test
