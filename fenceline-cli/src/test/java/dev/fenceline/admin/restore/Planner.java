@@ -118,8 +118,16 @@ final class Planner {
   }
 
   Run startAttempt(DecisionKey decision, boolean isParallel, List<List<Effect>> branches) {
-    int homeGroup = cluster.config.getGroup(decision.getHome());
-    Attempt.Builder attempt = Attempt.newBuilder().setIsLast(true).setDecision(decision);
+    return startAttempt(Attempt.newBuilder().setDecision(decision), isParallel, branches);
+  }
+
+  /** {@code attempt} has the decision, and may name its home group. */
+  Run startAttempt(Attempt.Builder attempt, boolean isParallel, List<List<Effect>> branches) {
+    int homeGroup =
+        attempt.hasHomeGroup()
+            ? attempt.getHomeGroup()
+            : cluster.config.getGroup(attempt.getDecision().getHome());
+    attempt.setIsLast(true);
     Set<Integer> participants = new HashSet<>();
     for (List<Effect> branch : branches) {
       Candidate.Builder candidate = attempt.addCandidatesBuilder();
