@@ -142,8 +142,10 @@ final class Attempts {
             terms.ageProof(),
             terms.isHomeOptional(),
             Timing.toNanos(lifetimeMs));
+    boolean isSyncKnown =
+        environment.membership().getConfig().getProtocolVersion().reportsSyncLatency();
     return attempt.getIsParallel()
-        ? new ParallelRun(environment.scheduler(), sessions, window, plan)
+        ? new ParallelRun(environment.scheduler(), sessions, window, plan, isSyncKnown)
         : new HomeLastRun(environment.scheduler(), sessions, window, plan);
   }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An attempt on which the home and the participants vote at once. Their votes prove the commit. */
 final class ParallelRun extends AttemptRun {
+  /** Whether leaders report their log syncs, which tells a slow disk from a queue. */
+  private final boolean isSyncKnown;
+
   private final List<GroupSession> deferredGroups = new ArrayList<>();
   private List<GroupSession> lateGroups = List.of();
 
@@ -28,8 +31,10 @@ final class ParallelRun extends AttemptRun {
       Scheduler scheduler,
       GroupSessions sessions,
       TimestampWindow timestampWindow,
-      AttemptPlan plan) {
+      AttemptPlan plan,
+      boolean isSyncKnown) {
     super(scheduler, sessions, timestampWindow, plan);
+    this.isSyncKnown = isSyncKnown;
   }
 
   @Override
@@ -65,7 +70,15 @@ final class ParallelRun extends AttemptRun {
     }
     List<GroupSession> slowGroups =
         groups.stream().filter(group -> estimateLatencyNanos(group) > slowestNanos / 2).toList();
-    return slowGroups.stream().allMatch(this::hasOnlyAppends) ? slowGroups : List.of();
+    return slowGroups.stream().allMatch(group -> hasOnlyAppends(group) && hasFastSyncs(group))
+        ? slowGroups
+        : List.of();
+  }
+
+  /** A group's queue precedes its proposed timestamp, but the two syncs of its block follow it. */
+  private boolean hasFastSyncs(GroupSession session) {
+    return isSyncKnown
+        && 2 * session.health.getSyncNanos() < Timing.toNanos(Timing.MIN_TIMESTAMP_WINDOW_MS);
   }
 
   private static long estimateLatencyNanos(GroupSession session) {

@@ -206,6 +206,10 @@ public final class ReplicaHealth {
     return 4 * Math.max(0, roundTripNanos + syncNanos - Timing.LOCAL_ROUND_TRIP_NANOS);
   }
 
+  public long getSyncNanos() {
+    return syncNanos;
+  }
+
   long getTargetDelayNanos() {
     return Timing.TARGET_DELAY_NANOS + getDistanceNanos();
   }
