@@ -66,9 +66,9 @@ A window that follows the delay lets a leader shrink it. `LoadedLiarScenarioTest
 | delays all batches by 1.2 s | deposed after 1.8 s |
 | sends heartbeats but commits no block | deposed after 1.6 s, 4 times as late as without load |
 | fakes load | It cannot: followers count only the launches that they authenticate. |
-| fakes a distance or a sync, or pads blocks | The first two only widen windows, within bounds. Padding lowers a credit, which matters only above the target delay. Neither has a test. |
+| fakes a distance or a sync, or pads blocks | The first two only widen windows, within bounds. Padding lowers a credit, which matters only above the target delay. `LoadedLiarScenarioTest` has a faked distance, which delays refusals by up to 2.4 s. Padding has no test. |
 
-**The cost:** in a group with 16 or more active coordinators, a leader that slows its blocks too can hold everybody at up to 1 s and stay. No timer can tell that from saturation.
+**The cost:** in a group with 21 active coordinators, and less so from 7 on, a leader that slows its blocks too can hold everybody at up to 1 s and stay. No timer can tell that from saturation.
 By arithmetic the group then commits about 100 requests/s. It may also keep one coordinator about 7 of those blocks behind. Withheld results are found as before.
 
 ## Other fixes
@@ -81,6 +81,6 @@ By arithmetic the group then commits about 100 requests/s. It may also keep one 
 
 - The first 2 s of a sudden overload are admitted in full. At 8 times the capacity, about a tenth of the admitted commits then timed out in an early simulated run.
 - Just above its capacity for small batches, a real group refused 15% of 750 debits/s, although it committed 916/s of 2,250.
-- Two unequal coordinators' commits differed by up to 1.8 times over 20 s. The old rule kept them within a quarter, in a queueing model; the test now allows 2 times.
+- Two unequal coordinators' commits differed by up to 1.8 times over 20 s. The old rule kept them within a quarter, in a queueing model; there they now differ by up to 7 times, since the model has no commit window. That bound and the old age of 320 ms remain as tests that are expected to fail.
 - A hot group with leases still holds other groups' reservations for its latency, of 0.3 to 0.7 s. With `VERDICT` certificates, so does a hot home group.
 - A cold cluster's burst of 4,000 cross-group decisions can still be refused or time out.

@@ -38,7 +38,7 @@ A timeout of 1 s also missed the limit of 5 s in the test with liars, because ro
 
 **Tests.** `ResolveBackoffScenarioTest` now passes. In `ResolveFlowScenarioTest`, the old resolver sends 56 batches in an outage where 45 are allowed, orders 8 blocks of answers that it has already, asks twice as a new leader, and never subscribes in a slow group.
 `StandbyLinkScenarioTest.opensFewConnectionsWhileTheHotGroupIsSlow` allows 24 handshakes, and counts 100 with 800 ms for other terminals. `ResolveWindowTest` has the schedule. The limit of 4 dials has no test of its own.
-The planted bug that discards late replies survived 1,200 seeds, presumably because the timeout now outgrows the delay, so it also keeps the timeout fixed.
+The planted bug that discards late replies survived 1,200 seeds, presumably because the timeout now outgrows the delay, so it also keeps the timeout fixed. `ResolveFlowScenarioTest.acceptsAReplyAfterItHasAskedAnotherReplica` covers the discarded reply by itself.
 
 ## Cost
 

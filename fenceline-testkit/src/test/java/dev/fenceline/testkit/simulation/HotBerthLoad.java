@@ -1,19 +1,10 @@
 package dev.fenceline.testkit.simulation;
 
-import dev.fenceline.client.CertificateFormat;
-import dev.fenceline.client.ClientOptions;
-import dev.fenceline.client.Decision;
-import dev.fenceline.client.FencelineClient;
-import dev.fenceline.client.FencelineException;
-import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.testkit.simulation.world.NetworkProfile;
-import dev.fenceline.testkit.workload.DecisionSource;
-import dev.fenceline.testkit.workload.PlannedDecision;
 import dev.fenceline.testkit.workload.PortMix;
 import dev.fenceline.testkit.workload.ProfileOptions;
-import dev.fenceline.testkit.workload.ProfileWorkload;
 import dev.fenceline.testkit.workload.RateSchedule;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,7 +25,7 @@ final class HotBerthLoad {
 
   final SimulatedCluster cluster;
 
-  private int failureCount;
+  private final ProfileLoad load;
 
   HotBerthLoad(int terminalCount, long seed) {
     var network = new NetworkProfile(700_000, 200_000, 1, 30_000_000_000L, 1 << 16);
@@ -48,12 +39,13 @@ final class HotBerthLoad {
             Map.of(),
             Set.of());
     cluster = new SimulatedCluster(plan, divideTerminals(plan.createConfig(1)), seed, null);
+    load = new ProfileLoad(cluster);
     cluster.runFor(Duration.ofSeconds(1));
   }
 
   /** Returns the number of decisions that were refused, or have no certificate. */
   int getFailureCount() {
-    return failureCount;
+    return load.refusedCount + load.failedCount;
   }
 
   /** Schedules {@code hotBranchRate} bids a second. */
@@ -70,35 +62,7 @@ final class HotBerthLoad {
             0,
             0,
             PortMix.DEFAULTS);
-    DecisionSource source =
-        new ProfileWorkload(cluster.getConfig(), profile, "hot").openAllSources(0);
-    for (PlannedDecision next = source.readDecision(); next != null; next = source.readDecision()) {
-      PlannedDecision plan = next;
-      cluster.getQueue().schedule(plan.launchNanos(), () -> launchDecision(plan));
-    }
-  }
-
-  private void launchDecision(PlannedDecision plan) {
-    FencelineClient client = cluster.getCoordinator(plan.coordinator()).getClient();
-    try {
-      Decision decision =
-          client.launch(client.createDecisionId(plan.home(), plan.name()), plan.branches());
-      cluster.getQueue().schedule(plan.thinkNanos(), () -> commitDecision(decision));
-    } catch (FencelineException refusal) {
-      if (refusal.getCode() != FencelineException.Code.RESOURCE_EXHAUSTED) {
-        throw refusal;
-      }
-      failureCount++;
-    }
-  }
-
-  private void commitDecision(Decision decision) {
-    var _ =
-        decision
-            .commit(
-                decision.getBranchIds(), ClientOptions.DEFAULTS.timeout(), CertificateFormat.VOTES)
-            .whenComplete(
-                (outcome, _) -> failureCount += outcome instanceof Outcome.Certified ? 0 : 1);
+    load.scheduleDecisions(profile, "hot");
   }
 
   private static ClusterConfig divideTerminals(ClusterConfig config) {

@@ -28,9 +28,7 @@ final class HotGroupCpuModel {
 
   private final SimulatedCluster cluster;
   private final Map<List<Principal>, Long> lastPacketNanos = new HashMap<>();
-  private final long[] busyNanos = new long[Quorums.GROUP_SIZE];
   private final int costFactor;
-  private int stealPercent;
 
   HotGroupCpuModel(SimulatedCluster cluster) {
     this(cluster, 1);
@@ -47,15 +45,6 @@ final class HotGroupCpuModel {
     cluster
         .getSignatures()
         .setVerificationListener((verifier, _) -> chargeTime(verifier, VERIFY_NANOS));
-  }
-
-  /** Gives the hypervisor this share of the host of replica 0. */
-  void setStealPercent(int percent) {
-    stealPercent = percent;
-  }
-
-  long getBusyNanos(int replicaIndex) {
-    return busyNanos[replicaIndex];
   }
 
   private Frame chargeReceive(Principal receiver, Frame frame) {
@@ -91,13 +80,8 @@ final class HotGroupCpuModel {
   private void chargeTime(Principal principal, long coreNanos) {
     SimulatedProcess process = cluster.getNetwork().getHost(principal).getProcess();
     if (principal.isReplicaOf(0) && process != null) {
-      long nanos =
-          costFactor
-              * (principal.index() == 0
-                  ? coreNanos * 100 / (100 - stealPercent)
-                  : coreNanos * SHARED_HOST_PERCENT / 100);
-      process.chargeCpuTime(nanos);
-      busyNanos[principal.index()] += nanos;
+      long hostNanos = principal.index() == 0 ? coreNanos : coreNanos * SHARED_HOST_PERCENT / 100;
+      process.chargeCpuTime(costFactor * hostNanos);
     }
   }
 }

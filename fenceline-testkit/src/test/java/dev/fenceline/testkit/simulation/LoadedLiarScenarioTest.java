@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A leader lies while 20 active coordinators give it the longest timeouts that load can. The
@@ -82,6 +83,60 @@ final class LoadedLiarScenarioTest {
         .getNetwork()
         .addFilter((_, receiver, frame) -> !receiver.equals(LEADER) || !frame.hasConsensus());
     waitForLeaderChange(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No timer can tell this delay from saturation",
+      withExceptions = AssertionError.class)
+  void deposesALeaderThatDelaysItsFollowersVotesBy250Milliseconds() {
+    delayFrames(
+        250,
+        frame ->
+            frame.getConsensus().getPrepareVotesCount() + frame.getConsensus().getCommitVotesCount()
+                > 0);
+    load.runUntil(END_SECONDS);
+    assertThat(cluster.getEpoch(0)).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The delay shrinks the victim's windows for 13 s",
+      withExceptions = AssertionError.class)
+  void refusesNothingWhileALeaderDelaysOneCoordinator() {
+    delayFrames(450, LoadedLiarScenarioTest::isVictimsBatch);
+    load.runUntil(END_SECONDS);
+    assertThat(load.countRefusals(0)).isZero();
+  }
+
+  /** The greatest credible distance adds 2.4 s to the 1.8 s that show an outage. */
+  @Test
+  void refusesInAnOutageAlthoughTheLeaderHasFakedItsDistance() {
+    cluster
+        .getCoordinator(VICTIM_INDEX)
+        .getProcess()
+        .setInboundRewriter(LoadedLiarScenarioTest::fakeDistance);
+    int outageSeconds = ATTACK_SECONDS + 2;
+    load.runUntil(outageSeconds);
+    cluster.listReplicas(0).subList(4, 7).forEach(node -> node.getProcess().pause());
+
+    load.runUntil(outageSeconds + 5);
+    assertThat(load.listSamples(sample -> sample.isRefused && sample.coordinator == VICTIM_INDEX))
+        .isNotEmpty()
+        .allMatch(sample -> sample.launchSeconds > outageSeconds + 3);
+  }
+
+  private static Frame fakeDistance(Frame frame) {
+    if (!frame.getSubmitReply().hasOrderTimes()) {
+      return frame;
+    }
+    Frame.Builder faked = frame.toBuilder();
+    faked
+        .getSubmitReplyBuilder()
+        .getOrderTimesBuilder()
+        .setQuorumRoundTripUs(Integer.MAX_VALUE)
+        .setQuorumSyncUs(Integer.MAX_VALUE);
+    return faked.build();
   }
 
   private void waitForLeaderChange(int timeoutSeconds) {

@@ -80,6 +80,15 @@ final class ResolveFlowScenarioTest {
     assertThat(cluster.getLeader(1).getStatus().getCommittedSequence()).isEqualTo(sequence);
   }
 
+  /** The leader asks after 0.5 s, and has moved on twice before the reply arrives. */
+  @Test
+  void acceptsAReplyAfterItHasAskedAnotherReplica() {
+    scenario.dropFrames((_, _, frame) -> frame.hasCertifiedResults());
+    commitCommands();
+    delayLinks(0, 1, Duration.ofSeconds(2));
+    awaitRelease(Duration.ofSeconds(3));
+  }
+
   @Test
   void asksOnceAsANewLeader() {
     delayLinks(0, 1, Duration.ofMillis(100));

@@ -45,7 +45,8 @@ final class CommitWindowTest extends ScriptedTestBase {
           return createCommitted(attempt, 0);
         });
     assertThat(names)
-        .hasSizeLessThan(4 * LIMIT)
+        // The credit, and at most one more for each answer.
+        .hasSizeLessThanOrEqualTo(2 * LIMIT)
         .containsAll(IntStream.range(0, LIMIT).mapToObj(index -> "d" + index).toList());
   }
 

@@ -3,16 +3,20 @@ package dev.fenceline.client.internal.decision;
 import static dev.fenceline.client.internal.decision.ScriptedCluster.createBranch;
 import static dev.fenceline.client.internal.decision.ScriptedCluster.createCommitted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionId;
+import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.group.CommitWindow;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Launch;
 import dev.fenceline.protocol.wire.LaunchReply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the client repeats and refuses while a group works through its queue. */
 final class RetransmissionTest extends ScriptedTestBase {
@@ -93,6 +97,30 @@ final class RetransmissionTest extends ScriptedTestBase {
     cluster.scheduler.advance(20);
     assertThat(takeFollowerLaunchIds()).isEmpty();
     assertThat(remote.takeBatches(LEADER_INDEX)).hasSize(1);
+  }
+
+  @Test
+  void admitsALaunchBesideCommitsThatWaitForAPromptGroup() {
+    assertThat(launchBesideWaitingCommits(/* latencyMs= */ 10)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a backlog of 1.8 s shows an outage",
+      withExceptions = AssertionError.class)
+  void countsTheRoundThatAWaitingCommitStillNeeds() {
+    assertThat(launchBesideWaitingCommits(/* latencyMs= */ 700))
+        .isInstanceOf(FencelineException.class);
+  }
+
+  /** Returns the launch's refusal, or null. */
+  private Throwable launchBesideWaitingCommits(int latencyMs) {
+    raiseCommitLatency(latencyMs);
+    for (int count = 0; count < 2 * CommitWindow.CREDIT; count++) {
+      assertThat(startCommit(createId(), createBranch("a", 0))).isNotDone();
+    }
+    cluster.scheduler.advance(1100);
+    return catchThrowable(() -> client.launch(createId(), List.of(createBranch("a", 0))));
   }
 
   /** Commits sequentially until the home group's mean latency is near {@code latencyMs}. */

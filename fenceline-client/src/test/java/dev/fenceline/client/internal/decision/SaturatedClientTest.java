@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client whose thread needs CPU time for each decision. Its decisions send nothing. */
 final class SaturatedClientTest {
@@ -49,6 +50,17 @@ final class SaturatedClientTest {
         .isLessThan(150);
     assertThat(refusals.get(0).getCode()).isEqualTo(FencelineException.Code.RESOURCE_EXHAUSTED);
     assertThat(refusals.get(0)).hasMessageContaining("this coordinator is overloaded");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The limit starts at a second of work",
+      withExceptions = AssertionError.class)
+  void servesPromptlyAtTheOnsetOfAnOverload() {
+    offerLoad(1000, 6000);
+    offerLoad(3 * CAPACITY_PER_SECOND, 5000);
+    assertThat(latenciesMs.stream().mapToLong(latency -> latency).max().orElseThrow())
+        .isLessThan(1000);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Clients of a first-in, first-out server. Each decision is a launch, and a commit 0.5 to 1.5 s
@@ -97,12 +98,30 @@ final class AdmissionWindowTest {
   @ParameterizedTest
   @CsvSource({"70, 140", "100, 900"})
   void keepsGoodputInOverload(int firstLoad, int secondLoad) {
-    runTicks(20 * TICKS_PER_SECOND, CAPACITY, firstLoad, secondLoad);
-    for (int interval = 0; interval < 5; interval++) {
-      runTicks(500, CAPACITY, firstLoad, secondLoad);
-      assertThat(first.commitCount + second.commitCount).isGreaterThan(450 * CAPACITY);
-      assertThat(maxAgeNanos).isLessThan(Timing.toNanos(1000));
-    }
+    checkOverload(
+        firstLoad,
+        secondLoad,
+        () -> {
+          assertThat(first.commitCount + second.commitCount).isGreaterThan(450 * CAPACITY);
+          assertThat(maxAgeNanos).isLessThan(Timing.toNanos(1000));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The backlog is held at 750 ms of work",
+      withExceptions = AssertionError.class)
+  void keepsRequestsWithin320MillisecondsInOverload() {
+    checkBothOverloads(() -> assertThat(maxAgeNanos).isLessThanOrEqualTo(Timing.toNanos(320)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A client's rate follows its own answers",
+      withExceptions = AssertionError.class)
+  void sharesGoodputEvenlyInOverload() {
+    checkBothOverloads(
+        () -> assertThat((double) first.commitCount / second.commitCount).isBetween(0.8, 1.25));
   }
 
   @Test
@@ -133,6 +152,20 @@ final class AdmissionWindowTest {
       first.window.pacer.recordRefusal();
       nowNanos += Timing.TICK_NANOS;
       first.window.updateWindow(nowNanos, NO_BACKLOG, 0);
+    }
+  }
+
+  private void checkBothOverloads(Runnable check) {
+    checkOverload(70, 140, check);
+    checkOverload(100, 900, check);
+  }
+
+  /** Runs {@code check} after each of 5 intervals of 10 s, which follow the first 20 s. */
+  private void checkOverload(int firstLoad, int secondLoad, Runnable check) {
+    runTicks(20 * TICKS_PER_SECOND, CAPACITY, firstLoad, secondLoad);
+    for (int interval = 0; interval < 5; interval++) {
+      runTicks(500, CAPACITY, firstLoad, secondLoad);
+      check.run();
     }
   }
 
