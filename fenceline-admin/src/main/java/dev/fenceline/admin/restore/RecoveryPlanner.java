@@ -96,7 +96,10 @@ final class RecoveryPlanner {
     for (ScannedDecision.OpenAttempt open : decision.attempts.values()) {
       // An attempt is settled by the home that it names, also if its zone has moved since.
       int group = open.attempt.homeGroup();
-      if (group != decision.homeGroup && scan.suspendedGroups().containsKey(group)) {
+      // The running target of an open move can already be a bound home.
+      if (group != decision.homeGroup
+          && (scan.suspendedGroups().containsKey(group)
+              || (open.bindsHome() && ProvenOutcomes.findBoundCommit(decision, outcome) != null))) {
         pinningGroups.add(group);
       }
     }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores group 2 while group 1 already serves the zone of a move that is still open. */
 class OpenMoveRestoreTest extends MovedZoneTestBase {
@@ -41,9 +40,6 @@ class OpenMoveRestoreTest extends MovedZoneTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The plan gives the commit to the move's source, not to the bound target",
-      withExceptions = AssertionError.class)
   void keepsAWinnerWhoseHomeIsTheTargetOfAnOpenMove() {
     assertKeepsWinner(run);
   }
