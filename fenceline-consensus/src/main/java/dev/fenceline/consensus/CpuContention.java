@@ -13,8 +13,8 @@ final class CpuContention {
   private static final long SAMPLE_INTERVAL_NANOS = 500_000_000;
 
   // By multiple, from 1. The host's busy share after a fall is below the share for the next rise.
-  private static final int[] RISING_BUSY_PERCENTS = {60, 70, 100};
-  private static final int[] FALLING_BUSY_PERCENTS = {0, 40, 50};
+  private static final int[] RISING_BUSY_PERCENTS = {80, 85, 100};
+  private static final int[] FALLING_BUSY_PERCENTS = {0, 55, 62};
 
   /** A loop that seldom waits for a core gains nothing from a longer interval on a busy host. */
   private static final int RISING_WAIT_PERCENT = 10;

@@ -109,7 +109,7 @@ public final class Simulation {
   /** Gives the replicas different block intervals. */
   private void drawCpuCounterRates(RandomSampler rateSampler) {
     for (Node node : cluster.listNodes()) {
-      node.getHost().setCpuCounterRates(20, rateSampler.selectOne(100, 35, 0), 0);
+      node.getHost().setCpuCounterRates(20, rateSampler.selectOne(100, 17, 0), 0);
     }
   }
 

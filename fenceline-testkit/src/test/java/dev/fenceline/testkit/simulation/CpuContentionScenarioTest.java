@@ -36,11 +36,11 @@ final class CpuContentionScenarioTest {
   @Test
   void shortensTheIntervalOnlyOnceTheHostIsWellBelowItsThreshold() {
     DecisionLoad load = startLoad(ProtocolVersion.LATEST, 400, 16);
-    getHost(load, 0).setCpuCounterRates(30, 20, 0);
+    getHost(load, 0).setCpuCounterRates(30, 10, 0);
     assertThat(countBlocksInASecond(load, 6)).isBetween(26L, 32L);
-    getHost(load, 0).setCpuCounterRates(8, 55, 0);
+    getHost(load, 0).setCpuCounterRates(8, 42, 0);
     assertThat(countBlocksInASecond(load, 10)).isBetween(40L, 46L);
-    getHost(load, 0).setCpuCounterRates(8, 65, 0);
+    getHost(load, 0).setCpuCounterRates(8, 50, 0);
     assertThat(countBlocksInASecond(load, 14)).isBetween(75L, 90L);
   }
 
