@@ -28,7 +28,7 @@ The first cluster's hypervisors took 2% of a median host. The cells are from 115
 
 A host with two followers went from 72% busy to 56, 44 and 37%. In the other two windows of that run, 24 ms had a single-group p99 of 74 to 86 against 78, and 86 to 111 against 98.
 **So 24 ms takes a third off a leader's host, and at most a fifth off a healthy cluster's p99.** It costs 7 ms of the median, and of a median delivery. I had expected the tail to halve.
-48 ms won nowhere, so the limit is 36. A leader that shares its host needs that: on the second cluster such hosts were 88% busy at 12 ms, and 61 to 64% with the rule, which chose 36.
+48 ms won nowhere, so the limit is 36. A leader that shares its host needs that: on the second cluster such hosts were 88% busy at 12 ms, and 61 to 64% with the rule, which chose 24 or 36.
 
 ## What else was tried
 
@@ -40,7 +40,7 @@ A host with two followers went from 72% busy to 56, 44 and 37%. In the other two
 | Deferred frames wait 30 ms instead of 15 | 20 fewer packets a second. | Dropped. |
 
 The first is the change that takes packets off the leader, and it shows that a block's packets are not most of its cost. The rows at 36 and 48 ms bound every other such change: with a leader's host below 40% busy,
-the p99 still exceeded the interval by 38 to 46 ms. At 12 ms that would be 50, against the measured 70. The branch `experiments/one-round` has that build.
+the p99 still exceeded the interval by 38 to 46 ms. At 12 ms that would be 50, against the measured 70. [The patch](data/one-round.patch) has that build, against a predecessor of `86c6bb71`.
 
 ## The signal
 
@@ -52,11 +52,17 @@ the p99 still exceeded the interval by 38 to 46 ms. At 12 ms that would be 50, a
 | The host's busy share | 73% | A shared node may be busy with others' work, while the loop never waits. |
 | **Both** | | Chosen. |
 
-With the wait alone, three alternating pairs of the local terminal had a single-group p99 of 31 to 35 ms against 20 to 23 for 0.3.0.
+With the wait alone, three alternating pairs of the local terminal had a single-group p99 of 31 to 35 ms against 20 to 23 for 0.3.0. With both, it was 21 to 23 against 19 to 21.
 The older estimate of saturation stays, because version 4 and a saturated leader with a core of its own have nothing else. The plan was to delete it.
 
 A faulty leader can state 36 ms, and its followers allow for that interval on any host. So it can delay each commit by up to 48 ms more than before: 24 in the client and 24 itself.
 Followers cannot check its host. Allowing the interval only on busy followers would depose an honest leader beside idle ones, which is the case that it is for.
+
+## The thresholds
+
+I first aimed at the target of a host that is at most 50% busy: a rise above 60 and 70%, and a fall below 40 and 50%. [On 500 machines](scale-run-0.4.0.md) that put the leaders at 51%, **and was slower than 0.3.0 on the same hosts:**
+24 / 90 against 20 / 78 in one group, and 66 / 279 against 39 / 147 on the hot berth, whose retries each wait for an interval. Those leaders were only 56 to 60% busy at 12 ms, and the gain above came at 73%.
+So the interval now rises above 80 and 85%. That restored the medians, and still keeps the busiest leader's host at 71% instead of 89%. It gives up the 50%.
 
 ## Starved hosts
 

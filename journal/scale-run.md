@@ -18,7 +18,7 @@ These were written before the run. One machine cannot answer them, because loopb
 ## What ran
 
 The pool refused more than 500 machines, so the run had half the groups, coordinators and rate, and the same load on each host. **The brief's size is still unproven for this release.**
-The machines were held for 37 minutes. [The figures](../docs/performance.md#500-small-machines) are in the manual.
+The machines were held for 37 minutes. [The figures](#figures) are below.
 
 | step | result |
 | --- | --- |
@@ -40,3 +40,51 @@ The machines were held for 37 minutes. [The figures](../docs/performance.md#500-
 
 "A rehearsal on 50 machines finds what a large run would" was my wrong guess. A cost that grows with the number of groups needs many groups, and they need not be busy.
 The simulator could count those messages for 200 groups; nobody has tried it.
+
+## Figures
+
+This is [the scale run](../docs/benchmarking.md#the-scale-run) at half the brief's size, because 1,000 machines were not available: 100 groups on 460 hosts in 4 sites, 20 coordinators, and 10 ledger shards with a standby each.
+It offers 15,000 decisions/s and a hot berth with 500 branches/s, with default settings and JVM options. Each host has the load that it would have at the full size, except that the hot berth's group hears from half as many groups.
+**`check` passed on all 13.7 million decisions**, in under 3 minutes, with `--signature-interval 16`.
+
+One run of `b2f1aa3e`. Latencies are in ms, as p50 / p99, and each is the upper bound of a 7% bucket. A p99 is infinite if over 1% of the decisions are refused or unknown.
+
+| seconds | step | commits/s | refused or unknown | single-group | multi-group | hot berth | p99.9 of all | delivery p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| | target | | 0 | p99 50 | p99 100 | p99 100 | 500 | 200 |
+| 220-280 | no fault | 14,675 | **1.7%** | 20 / **infinite** | 24 / **infinite** | **infinite** | **infinite** | **infinite** |
+| 280-520 | the brief's faults | 14,777 | **1.1%** | 20 / **1,507** | 24 / **infinite** | 4,456 / **infinite** | **infinite** | **infinite** |
+| 558-588 | a ledger host is lost | 14,928 | 0 | 19 / **78** | 22 / 94 | 70 / **279** | 180 | 139 |
+| 598-638 | a site is lost | 14,922 | 0 | 22 / **139** | 26 / **197** | 61 / **344** | **508** | **328** |
+| 638-710 | the site returns | 14,934 | 0 | 22 / **90** | 25 / **115** | 49 / **188** | 197 | 164 |
+| 710-740 | one group has no quorum | 14,700 | 1.3% | 19 / 115 | 22 / infinite | 49 / 172 | infinite | infinite |
+| 770-780 | a skewed 2x burst | 27,675 | 0 | 24 / **111** | 28 / **139** | 82 / **238** | 246 | 188 |
+| 870-890 | ramp | 26,239 | 0 | 22 / **78** | 25 / **102** | 63 / **188** | 205 | **221** |
+| 900-910 | twice the design load | 29,712 | 0 | 23 / **90** | 26 / **115** | 74 / **197** | 213 | **254** |
+
+- **The hot berth's group was overloaded from second 35 to about 490**, with one break, by the recovery traffic of the other 99 groups. That is the first two rows' loss, and it hides the cost of the faults.
+- The faults were 5 leaders a minute killed or paused for 10 s, 2 liars in each of 5 groups, 3 hosts without power, 2 partitions of 2 hosts, and an empty disk.
+- The site had 120 hosts, with a quarter of the first leaders. They lost power and their unsynced writes. The standbys of lost shards took over their commands in 5 to 8 s.
+- In the burst, half of the coordinators sent 3 times their load. In the 2 s that start 1 s after it, p99 was 127 ms.
+- **The highest rate with an overall p99 of at most 100 ms was 26,000/s**, against a target of 30,000 for this size. At 29,700/s, where the ramp ended, it was 102 ms.
+- After second 520, the commit share was 98.7 to 98.8% and the first-choice share 90.2 to 90.9%, except without a quorum. The serial reference had 98.7% and 90.4% over 5 s.
+
+[The overload is now mostly fixed](bug-hot-group-collapse.md). The first 260 s were repeated once on the same hosts with that fix, and `check` passed on 3.1 million decisions. The rest of the schedule was not repeated.
+
+| seconds | step | refused or unknown | single-group | multi-group | hot berth | delivery p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30-260 | before the fix | 54,097 | 22 / infinite | 26 / infinite | infinite | infinite |
+| 30-260 | with it | **1,624** | 19 / **102** | 23 / **164** | 61 / **4,194** | **655** |
+| 230-260 | the hot berth's leader is killed | 0 | 19 / **82** | 23 / **115** | 47 / **147** | 164 |
+
+The remaining refusals came in two episodes of up to 20 s, in which that group changed its leader several times: see the [known issues](../docs/known-issues.md).
+
+| host | count | % busy at 15,000/s, mean / highest | at 28,000/s |
+| --- | --- | --- | --- |
+| one follower | 121 | 35 / 85 | 33 / 85 |
+| one leader | 99 | **60** / 98 | 64 / 97 |
+| two followers | 239 | **61** / 100 | 60 / 100 |
+| coordinator | 20 | 60 / 81 | 69 / 80 |
+| ledger shard of 10 groups | 20 | 48 / 66 | 54 / 85 |
+
+That is the whole host's time in the first run, with the tunnel and with what the hypervisor took: 2 to 3% on average, and up to 48% of single hosts.

@@ -1,6 +1,6 @@
 # Where the time goes
 
-These figures are from release 0.3.0 (`24813c6b`), with default settings. A model-run reviewer measured them before any change of 0.4.0; they were not repeated for this entry.
+These figures are from release 0.3.0 (`24813c6b`), with default settings. A model-run reviewer measured them before any change of 0.4.0; [a later entry](scale-run-0.4.0.md#where-the-time-goes) has those of 0.4.0.
 
 **The full size was not available.** The pool refused 1,000 machines, so the run had 500 one-core hosts: 100 groups, 20 coordinators, 15,000 decisions/s and the hot berth. That is the design's load on each host.
 `tools/scale-run` drove it once, and `check --signature-interval 16` passed on its 19.9 million decisions. The hosts' links are tunnelled, and their processors differ by up to a factor of 2.

@@ -6,10 +6,10 @@ set multiplot layout 2,1
 set grid
 set key top left
 set lmargin 11
-set xrange [0:910]
-set yrange [0:32000]
+set xrange [0:1020]
+set yrange [0:64000]
 set ylabel "decisions/s"
-steps = "280 520 558 588 598 638 710 740 770 780"
+steps = "280 520 550 580 590 630 710 740 770 780"
 names = "faults ledger_host site no_quorum burst"
 do for [i = 1:5] {
   from = word(steps, 2 * i - 1) + 0
