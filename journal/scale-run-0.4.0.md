@@ -71,6 +71,6 @@ Without that one, runs 3 and 5 both have a p99 of 78 ms in one group and 98 acro
 | Normal within 3 s | Met at a quorum's return. **Missed** without a site, where p99 stayed at 229 ms, and for about 25 s after its return. The burst's tail ended 3 s after it. | A quorum of exactly 5 hides no stall, and 120 restarted hosts compile. |
 | A group at 3 times its capacity | Reached 1.8 and 1.3 times only: about 1,220 and 1,750 commits/s, where 0.3.0 had 153 on the earlier hosts. No leader changed. 84 and 0 commits were unknown. | The capacity was higher than I expected. [The simulator](overload-control.md) has 3 times. |
 | Other groups within 25% | Commits: met in run 4, 111 ms before and during. Delivery: the median stayed at 61 ms, and **the p99 is unknown.** | The report does not separate the hot decisions' deliveries. Taking them as the slowest leaves 983 ms against 180, so a miss is likely. |
-| A leader's host at most 50% busy | **Missed: 54%.** | Run 1 had 51%, and was slower. |
+| A leader's host at most 50% busy | **Missed: 54%** under the faults, and 59% before them. | Run 1 had 51%, and was slower. |
 
 At 4 times the load, two saturated coordinators refused their excess and p99 was 442 ms. Under 0.3.0 one had fallen 20 s behind.
