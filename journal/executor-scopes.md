@@ -23,7 +23,7 @@ Only the chosen options were built.
 ## Cost
 
 - A member that is down delays a change of scope until it returns or is revoked. A change takes up to 2 further polls of 1 s.
-- A merge skips the claims that a filtered instance had returned (at most `maxClaimedCommands`), and the blocks that a subscriber has acknowledged. Those commands read `UNKNOWN`.
+- A merge skips the blocks that a subscriber has acknowledged, and [no longer](bug-named-claims-outlast-their-return.md) the returned claims. Those commands read `UNKNOWN`.
 - The aim of fewer lines was missed: the main code grew by about 100 lines. Four scattered rules and two refusals are gone, but the waiting and the lossless merge are new.
 
 ## What the group cannot see

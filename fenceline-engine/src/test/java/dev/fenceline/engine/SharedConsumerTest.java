@@ -515,9 +515,6 @@ final class SharedConsumerTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "A member's scope changes only with the current revision",
-        withExceptions = AssertionError.class)
     void namesOnlyAConsumerThatHasNotFollowed() {
       assertThat(submitUpdate(3, createFiltered(3)).getFailover().getConflictingConsumer())
           .isEqualTo(4);

@@ -11,6 +11,7 @@ public final class Limits {
   public static final int MAX_TEXT_BYTES = 1024;
   public static final int MAX_COMMAND_RESULT_BYTES = 256;
   public static final int MAX_REPORTS_PER_UPDATE = 256;
+  public static final int MAX_RETURNED_CURSORS = 2 * MAX_REPORTS_PER_UPDATE;
   public static final int MAX_OUTAGE_LIST_BYTES = 48 << 10;
 
   /** The blocked windows of one resource. They are stored in its row, and read in one answer. */

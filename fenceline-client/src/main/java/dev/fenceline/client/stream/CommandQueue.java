@@ -31,6 +31,9 @@ final class CommandQueue {
     final Effect.ExternalCommand command;
     Phase phase = Phase.UNCLAIMED;
 
+    /** Whether the group may have a claim of this process under the command's id. */
+    boolean isNamed;
+
     Entry(long cursor, CommandId id, DecisionId decision, Effect.ExternalCommand command) {
       this.cursor = cursor;
       this.id = id;

@@ -3,6 +3,8 @@ package dev.fenceline.client.stream;
 import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.stream.CommandQueue.Entry;
 import dev.fenceline.client.stream.CommandQueue.Phase;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.wire.CommandReport;
 import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.FailoverState;
 import dev.fenceline.protocol.wire.FailoverUpdate;
@@ -12,8 +14,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides which commands the active instance claims, and which the group has granted to it. The
@@ -25,8 +25,6 @@ final class EpochClaims {
       CommandResult.ofUnknown("an instance claimed it, and did not report");
   private static final CommandResult RESTORED =
       CommandResult.ofUnknown("it may have run before a restore");
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(EpochClaims.class);
 
   private final CommandQueue queue;
   private final ReportQueue reports;
@@ -42,7 +40,6 @@ final class EpochClaims {
   private long appliedRevision = -1;
   private long appliedCursor = -1;
   private boolean isLimitReached;
-  private boolean hasLoggedDenial;
 
   /** {@code takeover} is the first state of the epoch. */
   EpochClaims(CommandQueue queue, ReportQueue reports, FailoverState takeover) {
@@ -86,7 +83,7 @@ final class EpochClaims {
       }
       boolean isRestored = entry.id.commitTimestamp() <= state.getMaxRestoredTimestamp();
       if (state.getDeniedCursorsList().contains(entry.cursor)) {
-        skipDeniedCommand(entry);
+        entry.phase = Phase.DONE;
       } else if (entry.cursor <= takeover.getInheritedCursor()
           && !inheritedResources.contains(resource)) {
         entry.phase = Phase.DONE;
@@ -170,23 +167,14 @@ final class EpochClaims {
     if (isNew
         && (state.getScope() == CommandScope.SCOPE_FILTERED
             || entry.cursor <= state.getNamedCursor())) {
-      update
-          .addClaimsBuilder()
-          .setCursor(entry.cursor)
-          .setCommand(ReportQueue.createReport(entry.id, CommandResult.ofUnknown("")));
+      entry.isNamed = true;
+      update.addClaimsBuilder().setCursor(entry.cursor).setCommand(createName(entry));
     }
     return isNew;
   }
 
-  private void skipDeniedCommand(Entry entry) {
-    entry.phase = Phase.DONE;
-    if (!hasLoggedDenial) {
-      hasLoggedDenial = true;
-      LOGGER.warn(
-          "Skipped command {} on {}, which has a report or a claim of another shared consumer. If their filters overlap, that resource's commands can run out of order",
-          entry.id,
-          entry.command.resource());
-    }
+  private static CommandReport createName(Entry entry) {
+    return ReportQueue.createReport(entry.id, CommandResult.ofUnknown(""));
   }
 
   /** The commands become unclaimed before the update is sent, since its result may never arrive. */
@@ -195,10 +183,16 @@ final class EpochClaims {
       return false;
     }
     update.addReturnedCursors(entries.getFirst().cursor);
-    if (entries.getFirst().phase != Phase.CLAIMED) {
+    if (entries.getFirst().phase != Phase.CLAIMED && !entries.getFirst().isNamed) {
       return false;
     }
-    entries.forEach(entry -> entry.phase = Phase.UNCLAIMED);
+    for (Entry entry : entries) {
+      if (entry.isNamed && update.getReturnedClaimsCount() < Limits.MAX_REPORTS_PER_UPDATE) {
+        update.addReturnedClaims(createName(entry));
+      }
+      entry.isNamed = false;
+      entry.phase = Phase.UNCLAIMED;
+    }
     returnRevision = update.getRevision();
     return true;
   }

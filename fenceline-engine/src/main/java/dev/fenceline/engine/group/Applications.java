@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.MemberChange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -113,11 +114,15 @@ final class Applications {
         .toList();
   }
 
-  Optional<Integer> findInstanceBesides(CommandScope scope, int excludedConsumer) {
-    return streamInstances(scope)
+  /**
+   * Returns an instance with the scope of {@code state}, if possible the active one. While that one
+   * raises the revision, the others' changes of scope are not recorded.
+   */
+  Optional<Integer> findInstanceBesides(FailoverStateOrBuilder state, int excludedConsumer) {
+    return streamInstances(state.getScope())
         .map(ExecutorInstance::getConsumer)
         .filter(consumer -> consumer != excludedConsumer)
-        .findFirst();
+        .min(Comparator.comparing(consumer -> consumer != state.getActiveConsumer()));
   }
 
   List<Integer> listSharedConsumers() {

@@ -18,6 +18,7 @@ import dev.fenceline.protocol.wire.ReasonCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -76,25 +77,39 @@ public final class CommandReports {
   }
 
   /**
-   * Returns false if {@code command} has a report, or another state has claimed it. Until the
-   * report, its row has {@code COMMAND_PENDING} and the {@code claimant_id} of {@code state}.
+   * Claims {@code command} unless it has a row, and returns the {@code claimant_id} that then holds
+   * it, or nothing if it has a report. Until the report, its row has {@code COMMAND_PENDING}.
    */
-  boolean tryClaim(FailoverStateOrBuilder state, CommandReport command) {
+  OptionalInt claimCommand(FailoverStateOrBuilder state, CommandReport command) {
     group.budget.addCost(BlockBudget.PAGE_COST);
     if (!isRetained(command)) {
       // It has no row. An unfiltered state names only commands that another may have started.
-      return state.getScope() == CommandScope.SCOPE_FILTERED;
+      return state.getScope() == CommandScope.SCOPE_FILTERED
+          ? OptionalInt.of(state.getClaimantId())
+          : OptionalInt.empty();
     }
-    CommandReport claim =
-        CommandReport.newBuilder()
-            .setState(CommandState.COMMAND_PENDING)
-            .setConsumer(state.getClaimantId())
-            .build();
     CommandReport stored = findRow(command);
     if (stored == null) {
-      rows.putRow(createKey(command), claim.toByteArray());
+      stored = createClaim(state);
+      rows.putRow(createKey(command), stored.toByteArray());
     }
-    return stored == null || stored.equals(claim);
+    return stored.getState() == CommandState.COMMAND_PENDING
+        ? OptionalInt.of(stored.getConsumer())
+        : OptionalInt.empty();
+  }
+
+  void deleteClaim(FailoverStateOrBuilder state, CommandReport command) {
+    group.budget.addCost(BlockBudget.PAGE_COST);
+    if (isRetained(command) && createClaim(state).equals(findRow(command))) {
+      rows.deleteRow(createKey(command));
+    }
+  }
+
+  private static CommandReport createClaim(FailoverStateOrBuilder state) {
+    return CommandReport.newBuilder()
+        .setState(CommandState.COMMAND_PENDING)
+        .setConsumer(state.getClaimantId())
+        .build();
   }
 
   /**

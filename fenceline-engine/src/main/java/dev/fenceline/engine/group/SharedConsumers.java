@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
@@ -72,7 +73,7 @@ public final class SharedConsumers {
     FailoverResult.Builder reply = FailoverResult.newBuilder();
     if (!isAdmitted) {
       applications
-          .findInstanceBesides(state.getScope(), sender.index())
+          .findInstanceBesides(state, sender.index())
           .ifPresent(reply::setConflictingConsumer);
     } else if (isScoped) {
       holds.findUnreconciledGroup().ifPresent(reply::setUnreconciledGroup);
@@ -245,6 +246,7 @@ public final class SharedConsumers {
     }
     checkOutageSize(update.getOutages());
     CommandReports.checkReports(update.getReportsList());
+    CommandReports.checkReports(update.getReturnedClaimsList());
     CommandReports.checkReports(
         update.getClaimsList().stream().map(CommandClaim::getCommand).toList());
   }
@@ -331,7 +333,7 @@ public final class SharedConsumers {
         // It may be a replay from an earlier process.
         return state;
       }
-      if (applications.findInstanceBesides(state.getScope(), sender).isPresent()) {
+      if (applications.findInstanceBesides(state, sender).isPresent()) {
         // Beside filters, only a subscriber keeps the unselected commands pending.
         if (hasDeclared || isFiltered) {
           applications.recordInstance(sender, update);
@@ -594,14 +596,28 @@ public final class SharedConsumers {
           .forEach(state::addReturnedCursors);
       state.clearDeniedCursors();
       raiseToReconciledTimestamp(state);
-      for (CommandClaim claim : update.getClaimsList()) {
-        if (!group.commandReports.tryClaim(state, claim.getCommand())) {
-          state.addDeniedCursors(claim.getCursor());
-        }
-      }
+      update.getReturnedClaimsList().forEach(each -> group.commandReports.deleteClaim(state, each));
+      update.getClaimsList().forEach(claim -> applyClaim(claim, state));
     }
     if (update.getAction() == FailoverAction.FAILOVER_RELEASE) {
       state.clearInstanceId();
+    }
+  }
+
+  /** A command that another state has not finished holds back the later ones on its resource. */
+  private void applyClaim(CommandClaim claim, FailoverState.Builder state) {
+    OptionalInt claimantId = group.commandReports.claimCommand(state, claim.getCommand());
+    if (claimantId.equals(OptionalInt.of(state.getClaimantId()))) {
+      return;
+    }
+    boolean isUnfinished =
+        listApplications().stream()
+            .filter(other -> claimantId.equals(OptionalInt.of(other.getClaimantId())))
+            .anyMatch(other -> other.getFinishedCursor() < claim.getCursor());
+    if (isUnfinished && state.getReturnedCursorsCount() < Limits.MAX_RETURNED_CURSORS) {
+      state.addReturnedCursors(claim.getCursor());
+    } else {
+      state.addDeniedCursors(claim.getCursor());
     }
   }
 }

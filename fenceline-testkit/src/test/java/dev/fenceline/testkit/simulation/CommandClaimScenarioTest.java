@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -167,9 +169,6 @@ final class CommandClaimScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A shared consumer does not wait for the commands of another",
-      withExceptions = AssertionError.class)
   void keepsTheOrderOfACraneThatTwoFiltersSelect() {
     createCluster(1, ProtocolVersion.LATEST);
     startInstance(1, OPTIONS.withMaxClaimedCommands(1).withResourceFilter(_ -> true));
@@ -179,6 +178,50 @@ final class CommandClaimScenarioTest {
     cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(started).containsExactly("slow-0");
+    finishSlowCommand();
+    assertThat(readFinalStates()).containsExactly("EXECUTED", "EXECUTED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 256})
+  void runsABacklogInOrderAlthoughTwoFiltersSelectIt(int maxClaimedCommands) {
+    createCluster(1, ProtocolVersion.LATEST);
+    for (int consumer = 1; consumer <= 2; consumer++) {
+      startInstance(
+          consumer,
+          ExecutorOptions.forSharedConsumer(consumer)
+              .withMaxClaimedCommands(maxClaimedCommands)
+              .withResourceFilter(_ -> true));
+    }
+    commitCommands("slow", 300);
+    commitCommands("idle", 20);
+    waitUntilStarted("idle-19", TAKEOVER_TIMEOUT);
+    assertThat(listStarted("slow")).containsExactly("slow-0");
+
+    finishSlowCommand();
+
+    waitUntilStarted("slow-299", Duration.ofMinutes(1));
+    assertThat(listStarted("slow")).isEqualTo(listTexts("slow", 300));
+    assertThat(listStarted("idle")).isEqualTo(listTexts("idle", 20));
+    assertThat(readFinalStates()).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void runsTheCommandsThatAFilteredExecutorHasReturnedAfterItsFilterIsDropped() {
+    createCluster(1, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS.withResourceFilter(_ -> true));
+    commitCommands("slow", 3);
+    waitUntilStarted("slow-0", TAKEOVER_TIMEOUT);
+    CompletableFuture<Void> closure = first.getExecutor().startClosing();
+    cluster.runFor(CLAIM_TIMEOUT);
+    finishSlowCommand();
+    scenario.awaitResult(closure);
+    first.kill();
+
+    startInstance(1, OPTIONS);
+
+    assertThat(readFinalStates()).containsExactly("EXECUTED", "EXECUTED", "EXECUTED");
+    assertThat(started).isEqualTo(listTexts("slow", 3));
   }
 
   @Test
