@@ -60,7 +60,7 @@ A window that follows the delay lets a leader shrink it. `LoadedLiarScenarioTest
 | the leader | outcome |
 | --- | --- |
 | omits that coordinator's batches, or delays them by 900 ms | deposed after 0.7 s, with nothing refused. It took 2.0 s while overtaken batches had the load factor too. |
-| delays them by 250 ms | deposed after 12 s, with nothing refused |
+| delays them by 250 ms | deposed after 12 s, with nothing refused. [Both delays now end sooner.](bug-load-excuses-a-liar-forever.md) |
 | delays them by 450 ms | deposed after 13 s. **992 of its decisions were refused meanwhile.** |
 | delays them unless a follower forwards them | It stays. The client sends every batch to all replicas, has a p99 of 190 ms, and refuses nothing. |
 | delays all batches by 1.2 s | deposed after 1.8 s |

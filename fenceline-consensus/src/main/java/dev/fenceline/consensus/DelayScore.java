@@ -5,7 +5,7 @@ package dev.fenceline.consensus;
  * others. Stalls that take up less than half of the time never reach the limit.
  */
 final class DelayScore {
-  private static final long LIMIT_NANOS = 10_000_000_000L;
+  static final long DEFAULT_LIMIT_NANOS = 10_000_000_000L;
 
   /** A sample covers the time since the last one, but no more than this. */
   private static final long MAX_WEIGHT_NANOS = 500_000_000;
@@ -13,10 +13,15 @@ final class DelayScore {
   /** One client's probes are at most 1.5 s apart, plus the wait for its next batch. */
   private static final long MAX_ISOLATED_WEIGHT_NANOS = 2_000_000_000;
 
+  /** An isolated sample counts in proportion to its delay, up to this factor. */
+  private static final double MAX_SEVERITY = 4;
+
+  private final long limitNanos;
   private long scoreNanos;
   private long lastSampleNanos;
 
-  DelayScore(long nowNanos) {
+  DelayScore(long limitNanos, long nowNanos) {
+    this.limitNanos = limitNanos;
     lastSampleNanos = nowNanos;
   }
 
@@ -24,22 +29,27 @@ final class DelayScore {
     return scoreNanos > 0;
   }
 
-  /** Adds a slow sample to a score that gets no others. The time that it cannot cover is prompt. */
-  boolean addIsolatedSample(long nowNanos) {
-    long promptNanos = Math.max(0, nowNanos - lastSampleNanos - MAX_ISOLATED_WEIGHT_NANOS);
-    scoreNanos = Math.max(0, scoreNanos - promptNanos);
-    return addSample(true, MAX_ISOLATED_WEIGHT_NANOS, nowNanos);
+  /**
+   * Adds a slow sample to a score that gets no others. The time that it cannot cover is prompt.
+   *
+   * @param severity the delay as a multiple of the allowed one
+   */
+  boolean addIsolatedSample(double severity, long nowNanos) {
+    long elapsedNanos = nowNanos - lastSampleNanos;
+    long coveredNanos = Math.min(elapsedNanos, MAX_ISOLATED_WEIGHT_NANOS);
+    scoreNanos = Math.max(0, scoreNanos - (elapsedNanos - coveredNanos));
+    return addWeight((long) (coveredNanos * Math.min(severity, MAX_SEVERITY)), nowNanos);
   }
 
   /** Returns whether the score is above the limit. */
   boolean addSample(boolean isSlow, long nowNanos) {
-    return addSample(isSlow, MAX_WEIGHT_NANOS, nowNanos);
+    long weightNanos = Math.min(nowNanos - lastSampleNanos, MAX_WEIGHT_NANOS);
+    return addWeight(isSlow ? weightNanos : -weightNanos, nowNanos) && isSlow;
   }
 
-  private boolean addSample(boolean isSlow, long maxWeightNanos, long nowNanos) {
-    long weightNanos = Math.min(nowNanos - lastSampleNanos, maxWeightNanos);
+  private boolean addWeight(long weightNanos, long nowNanos) {
     lastSampleNanos = nowNanos;
-    scoreNanos = Math.clamp(scoreNanos + (isSlow ? weightNanos : -weightNanos), 0, 2 * LIMIT_NANOS);
-    return isSlow && scoreNanos > LIMIT_NANOS;
+    scoreNanos = Math.clamp(scoreNanos + weightNanos, 0, limitNanos + DEFAULT_LIMIT_NANOS);
+    return scoreNanos > limitNanos;
   }
 }

@@ -30,12 +30,21 @@ final class LeaderMonitor {
 
   private record SeenProof(long sequence, long seenMonotonicNanos) {}
 
+  /** The scores of one kind of latency, against its limits with and without the leader's load. */
+  private record Scores(DelayScore loaded, DelayScore unloaded) {
+    Scores(long nowNanos) {
+      this(
+          new DelayScore(DelayScore.DEFAULT_LIMIT_NANOS, nowNanos),
+          new DelayScore(TimeoutBackoff.LIFETIME_NANOS, nowNanos));
+    }
+  }
+
   private final NodeContext context;
   private final long graceNanos;
   private final Deque<SeenBlock> uncommittedBlocks = new ArrayDeque<>();
   private final Deque<SeenProof> authenticProofs = new ArrayDeque<>();
-  private DelayScore blockScore;
-  private DelayScore requestScore;
+  private Scores blockScores;
+  private Scores requestScores;
   private Map<Principal, DelayScore> overtakenScores = new HashMap<>();
   private boolean isBlockDelaySustained;
   private long startNanos;
@@ -53,16 +62,16 @@ final class LeaderMonitor {
   LeaderMonitor(NodeContext context, long graceNanos) {
     this.context = context;
     this.graceNanos = graceNanos;
-    blockScore = new DelayScore(context.getNowNanos());
-    requestScore = new DelayScore(context.getNowNanos());
+    blockScores = new Scores(context.getNowNanos());
+    requestScores = new Scores(context.getNowNanos());
     startNanos = context.timeouts.getActiveNanos();
     peakGapNanos = INITIAL_GAP_TICKS * context.timeouts.getTickNanos();
   }
 
   /** Continues the scores of the same leader's previous epoch, so that a renewal clears none. */
   void inheritScores(LeaderMonitor previous) {
-    blockScore = previous.blockScore;
-    requestScore = previous.requestScore;
+    blockScores = previous.blockScores;
+    requestScores = previous.requestScores;
     overtakenScores = previous.overtakenScores;
     slowScore = previous.slowScore;
   }
@@ -104,16 +113,17 @@ final class LeaderMonitor {
   /** Records a forwarded request's time to commit, and returns whether the leader is at fault. */
   boolean recordRequestLatency(long latencyNanos) {
     updateBackoff(latencyNanos);
-    return recordLatency(requestScore, latencyNanos) && !context.timeouts.isBackoffInEffect();
+    return recordLatency(requestScores, latencyNanos) && !context.timeouts.isBackoffInEffect();
   }
 
   /** Does the same for a request that the leader has passed over, with a score for its sender. */
   boolean recordOvertakenRequest(Principal sender, long latencyNanos) {
     long nowNanos = context.getNowNanos();
-    return latencyNanos > context.timeouts.getOvertakenDelayNanos()
+    double severity = (double) latencyNanos / context.timeouts.getUnloadedSustainedDelayNanos();
+    return severity > 1
         && overtakenScores
-            .computeIfAbsent(sender, _ -> new DelayScore(nowNanos))
-            .addIsolatedSample(nowNanos);
+            .computeIfAbsent(sender, _ -> new DelayScore(DelayScore.DEFAULT_LIMIT_NANOS, nowNanos))
+            .addIsolatedSample(severity, nowNanos);
   }
 
   void onTick() {
@@ -187,12 +197,21 @@ final class LeaderMonitor {
 
   private void updateBackoff(long latencyNanos) {
     context.timeouts.recordCommitLatency(
-        latencyNanos, slowScore > 0 || blockScore.isPositive() || requestScore.isPositive());
+        latencyNanos,
+        slowScore > 0 || blockScores.loaded().isPositive() || requestScores.loaded().isPositive());
   }
 
-  private boolean recordLatency(DelayScore score, long latencyNanos) {
-    return score.addSample(
-        latencyNanos > context.timeouts.getSustainedDelayNanos(), context.getNowNanos());
+  /** Only another leader can show whether a delay is saturation, so load excuses it for a time. */
+  private boolean recordLatency(Scores scores, long latencyNanos) {
+    Timeouts timeouts = context.timeouts;
+    long nowNanos = context.getNowNanos();
+    boolean exceedsLoadedLimit =
+        scores.loaded().addSample(latencyNanos > timeouts.getSustainedDelayNanos(), nowNanos);
+    boolean exceedsDuration =
+        scores
+            .unloaded()
+            .addSample(latencyNanos > timeouts.getUnloadedSustainedDelayNanos(), nowNanos);
+    return exceedsLoadedLimit || exceedsDuration;
   }
 
   private long findProofNanos(long sequence) {
@@ -213,7 +232,7 @@ final class LeaderMonitor {
       if (block.wasUncommitted()) {
         updateBackoff(latencyNanos);
       }
-      isBlockDelaySustained = recordLatency(blockScore, latencyNanos);
+      isBlockDelaySustained = recordLatency(blockScores, latencyNanos);
     }
     return uncommittedBlocks.isEmpty()
         ? 0

@@ -13,7 +13,7 @@ final class TimeoutBackoff {
   static final int MAX_DOUBLING_COUNT = 10;
 
   /** A leader that keeps using the longer timeouts loses them after this time. */
-  private static final long LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(3);
+  static final long LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(3);
 
   /** At most one doubling is removed in this time. */
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);

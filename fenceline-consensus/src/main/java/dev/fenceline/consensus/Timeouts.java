@@ -278,8 +278,8 @@ final class Timeouts {
     return allowForSaturation(getUnloadedDelayNanos()) + proofDelayNanos;
   }
 
-  /** Returns the same for requests that the leader passes over, which no load excuses. */
-  long getOvertakenDelayNanos() {
+  /** Returns the same without the allowance for load. */
+  long getUnloadedSustainedDelayNanos() {
     return getUnloadedDelayNanos() + proofDelayNanos;
   }
 

@@ -90,18 +90,29 @@ final class LoadedLiarScenarioTest {
       value = "No timer can tell this delay from saturation",
       withExceptions = AssertionError.class)
   void deposesALeaderThatDelaysItsFollowersVotesBy250Milliseconds() {
-    delayFrames(
-        250,
-        frame ->
-            frame.getConsensus().getPrepareVotesCount() + frame.getConsensus().getCommitVotesCount()
-                > 0);
+    delayFrames(250, LoadedLiarScenarioTest::hasVotes);
     load.runUntil(END_SECONDS);
     assertThat(cluster.getEpoch(0)).isPositive();
   }
 
   @Test
+  void deposesALeaderThatImitatesSaturationForThreeMinutes() {
+    load.addLoad(Kind.LOCAL, 260, END_SECONDS, 220);
+    delayFrames(250, LoadedLiarScenarioTest::hasVotes);
+
+    waitForLeaderChange(200);
+  }
+
+  @Test
+  void deposesALeaderSoonerIfItDelaysOneCoordinatorByAMultipleOfTheLimit() {
+    delayFrames(450, LoadedLiarScenarioTest::isVictimsBatch);
+
+    waitForLeaderChange(5);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "The delay shrinks the victim's windows for 13 s",
+      value = "The delay shrinks the victim's windows until the leader is deposed",
       withExceptions = AssertionError.class)
   void refusesNothingWhileALeaderDelaysOneCoordinator() {
     delayFrames(450, LoadedLiarScenarioTest::isVictimsBatch);
@@ -163,6 +174,11 @@ final class LoadedLiarScenarioTest {
                   });
               return false;
             });
+  }
+
+  private static boolean hasVotes(Frame frame) {
+    return frame.getConsensus().getPrepareVotesCount() + frame.getConsensus().getCommitVotesCount()
+        > 0;
   }
 
   private static boolean isVictimsBatch(Frame frame) {
