@@ -4,6 +4,6 @@
 
 **Cause.** A host without members looks new, and the placement prefers it. The membership log cannot tell: a change has only a member's new address, and the operator's cluster file has the current ones.
 
-**Fix.** `replace-host` leaves an empty file `D/replaced-hosts/HOST`. `group add` signs nothing if it would use such a host that has no member. Deleting the file allows a repaired host. A copy of `D` from before the replacement lacks the file.
+**Fix.** Each command that saves a member's new host to the cluster file first leaves an empty file `D/replaced-hosts/HOST` for the old one. `group add` signs nothing if it would use such a host that has no member. Deleting the file allows a repaired host. At first only `replace-host` wrote it, so a copy of `D` from before the replacement lacked the file.
 
 **Test.** `ReplaceHostIT.replacesTheHostsOfALeaderAShardAndAGateway`.

@@ -15,6 +15,7 @@ import dev.fenceline.protocol.config.Membership;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.crypto.Keyring;
+import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.protocol.wire.StatusRequest;
@@ -115,7 +116,7 @@ public final class OperatorSession implements AutoCloseable {
       groups.forEach(this::checkSameLog);
       directory = directory.withConfig(node.getEnvironment().config());
       if (!isExclusive || hasLock(groups)) {
-        directory.saveClusterFile();
+        saveClusterFile();
         fetchedStatuses = groups;
         return;
       }
@@ -137,10 +138,24 @@ public final class OperatorSession implements AutoCloseable {
   public void fetchAvailableChanges() throws IOException, InterruptedException {
     if (readQuorumStatuses(StatusRequest.getDefaultInstance()).isEmpty()) {
       directory = directory.withConfig(node.getEnvironment().config());
-      directory.saveClusterFile();
+      saveClusterFile();
     } else {
       fetchChanges(true);
     }
+  }
+
+  /** The membership log has only a member's new address, so the old host is recorded first. */
+  private void saveClusterFile() throws IOException {
+    for (var old : ClusterFileReader.readFile(directory.getClusterFile()).members().entrySet()) {
+      ClusterConfig.Member member = getConfig().members().get(old.getKey());
+      String oldHost = old.getValue().host();
+      if (member != null && !oldHost.isEmpty() && !oldHost.equals(member.host())) {
+        DurableFiles.createDirectories(directory.getReplacedHostsDirectory());
+        DurableFiles.replaceFile(
+            directory.getReplacedHostsDirectory().resolve(oldHost), new byte[0]);
+      }
+    }
+    directory.saveClusterFile();
   }
 
   /** Returns once each replica that answers has received all changes. */
@@ -226,14 +241,14 @@ public final class OperatorSession implements AutoCloseable {
     boolean hasNewOperatorKey =
         changed.log().isRetired(getConfig().getPublicKey(Principal.OPERATOR));
     directory = directory.withConfig(changed);
-    directory.saveClusterFile();
+    saveClusterFile();
     Membership membership = node.getEnvironment().membership();
     try {
       node.call(
           Executors.callable(() -> membership.restoreChanges(changed.log().listChangesAfter(0))));
     } catch (ConfigException exception) {
       directory = directory.withConfig(membership.getConfig());
-      directory.saveClusterFile();
+      saveClusterFile();
       throw new IOException(
           "another directory has signed generation=%d first, so this change is dropped; run the command again"
               .formatted(changed.getGeneration()),

@@ -173,7 +173,6 @@ final class ReplaceHostCommand implements Callable<Integer> {
     }
     if (unfinished.isEmpty()) {
       replacement.retireBundles(session.getDirectory());
-      ReplacedHosts.addHost(session.getDirectory(), oldHost);
       replacement.saveTo(session.getDirectory());
     }
     for (Principal member : unmoved) {

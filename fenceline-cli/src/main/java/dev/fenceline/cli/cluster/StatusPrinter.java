@@ -80,7 +80,7 @@ final class StatusPrinter {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("protocol_version", getProtocolVersion().getNumber());
     Optional<Principal> gateway = listMembers(Role.COORDINATOR).stream().findFirst();
-    json.put("gateway_url", gateway.map(this::getGatewayUrl).orElse(null));
+    json.put("gateway_url", gateway.flatMap(this::findGatewayUrl).orElse(null));
     json.put(
         "gateway_token_file",
         gateway.map(member -> directory.getGatewayTokenFile(member).toString()).orElse(null));
@@ -200,7 +200,7 @@ final class StatusPrinter {
     listMembers(Role.CONSUMER)
         .forEach(ledger -> printService(output, ledger, "ledger", getAddress(ledger)));
     for (Principal gateway : listMembers(Role.COORDINATOR)) {
-      printService(output, gateway, "gateway", getGatewayUrl(gateway));
+      printService(output, gateway, "gateway", findGatewayUrl(gateway).orElse(getAddress(gateway)));
       output.println("The gateway's token is in " + directory.getGatewayTokenFile(gateway));
     }
   }
@@ -247,11 +247,15 @@ final class StatusPrinter {
     return member.host() + ":" + member.port();
   }
 
-  private String getGatewayUrl(Principal coordinator) {
-    return (ProcessFile.usesTls(directory, coordinator) ? "https://" : "http://")
-        + LocalCluster.getGatewayHost(directory.getConfig(), coordinator)
-        + ":"
-        + directory.getConfig().getMember(coordinator).port();
+  /** The scheme is an option of the process, so only a running gateway has a known URL. */
+  private Optional<String> findGatewayUrl(Principal coordinator) {
+    return ClusterMonitor.findPid(directory, coordinator).isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            (ProcessFile.usesTls(directory, coordinator) ? "https://" : "http://")
+                + LocalCluster.getGatewayHost(directory.getConfig(), coordinator)
+                + ":"
+                + directory.getConfig().getMember(coordinator).port());
   }
 
   private static Object formatField(ReplicaReport report, Function<ReplicaStatus, Object> getter) {

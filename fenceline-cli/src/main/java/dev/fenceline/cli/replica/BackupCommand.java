@@ -13,6 +13,7 @@ import dev.fenceline.server.storage.backup.LastBackup;
 import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.backup.RestartChoice;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -158,7 +159,19 @@ public final class BackupCommand implements Callable<Integer> {
   private List<Map.Entry<Principal, LogSummary>> listSources(ClusterDirectory directory)
       throws IOException {
     Map<Principal, LogSummary> logs = new LinkedHashMap<>();
-    for (Principal replica : replicasOption.listReplicas(directory)) {
+    List<Principal> replicas = replicasOption.listReplicas(directory);
+    if (replicas.stream().map(directory::getDataDirectory).allMatch(Files::notExists)) {
+      throw new IOException(
+          "%s holds no data of group %d; run this command on one of the hosts %s, or pass --data-root"
+              .formatted(
+                  directory.getDataRoot(),
+                  replicasOption.group,
+                  replicas.stream()
+                      .map(replica -> directory.getConfig().getMember(replica).host())
+                      .distinct()
+                      .toList()));
+    }
+    for (Principal replica : replicas) {
       Path log = directory.getDataDirectory(replica).resolve(DataDirectory.LOG_DIRECTORY);
       try {
         logs.put(replica, LogSummary.readSummary(log));

@@ -74,6 +74,8 @@ class ReplaceHostIT {
             () ->
                 load.isDone()
                     || (Files.exists(history) && Files.readString(history).contains("COMMITTED")));
+    var copy = new ProcessBuilder("cp", "-a", "operator", "outdated-operator");
+    assertThat(copy.directory(root.toFile()).start().waitFor()).isZero();
     assertThat(replaceHost(leaderHost, "127.0.0.31").errors()).contains("is running");
     assertThat(replaceHost(LEDGER_HOST, "127.0.0.32").errors()).contains("is running");
     assertThat(replaceHost(GATEWAY_HOST, "127.0.0.33", "--no-wait").errors())
@@ -139,15 +141,17 @@ class ReplaceHostIT {
 
   private void checkGroupAdditionRefusesReplacedHosts(String... replacedHosts) throws IOException {
     ClusterConfig config = readConfig();
-    CommandResult addition =
-        runCommand(
-            "group",
-            "add",
-            "--directory=" + root.resolve("operator"),
-            "--hosts=" + root.resolve("hosts.txt"));
-    assertThat(addition.exitCode()).isNotZero();
-    assertThat(addition.errors()).contains("has retired the hosts").contains(replacedHosts);
-    assertThat(readConfig()).isEqualTo(config);
+    for (String directory : List.of("operator", "outdated-operator")) {
+      CommandResult addition =
+          runCommand(
+              "group",
+              "add",
+              "--directory=" + root.resolve(directory),
+              "--hosts=" + root.resolve("hosts.txt"));
+      assertThat(addition.exitCode()).isNotZero();
+      assertThat(addition.errors()).contains("has retired the hosts").contains(replacedHosts);
+      assertThat(ClusterDirectory.open(root.resolve(directory)).getConfig()).isEqualTo(config);
+    }
   }
 
   private void startCluster() throws Exception {

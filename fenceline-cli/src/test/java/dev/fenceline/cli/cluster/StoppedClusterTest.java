@@ -53,6 +53,24 @@ class StoppedClusterTest {
   }
 
   @Test
+  void reportsNoUrlForAGatewayThatDoesNotRun() {
+    assertThat(runCommand("cluster", "status", "--directory", root, "--json").output())
+        .containsPattern("\"gateway_url\" ?: null")
+        .contains("coordinator-0");
+  }
+
+  @Test
+  void namesTheHostsForABackupInTheOperatorsDirectory() {
+    CommandResult result =
+        runCommand("backup", "--directory", root, "--group=0", "--output", root.resolve("backup"));
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errors())
+        .contains("holds no data of group 0", "127.0.0.10")
+        .doesNotContain("manifest");
+  }
+
+  @Test
   void refusesTheRestartOfAShardWhoseStandbyIsDown() {
     CommandResult result = runCommand("cluster", "prepare-restart", "--directory", root, SHARD);
 

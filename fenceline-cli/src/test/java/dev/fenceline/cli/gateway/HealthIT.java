@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -112,16 +113,24 @@ final class HealthIT {
     cluster.killMember(SHARD);
     commitLine("second", 60_000, 200);
 
-    assertThat(checkHealth(1).exitCode()).isOne();
-    // A poll that times out reports a missing quorum instead.
-    waitUntilAsserted(() -> assertFailure(checkHealth(1), "consumer-0 has acknowledged sequence="));
-    waitUntilAsserted(
-        () ->
-            assertThat(gateway.getJson("/v1/status").at("/groups/0/health").asText())
-                .isEqualTo("DELIVERY_STALLED"));
+    assertFailure(checkHealth(1), "consumer-0 has acknowledged sequence=");
+    assertThat(gateway.getJson("/v1/status").at("/groups/0/health").asText())
+        .isEqualTo("DELIVERY_STALLED");
 
     runCommand("member", "revoke", SHARD, "--directory", root).getOutput();
     waitUntilAsserted(() -> assertFailure(checkHealth(1), "group=0 has no ledger shard"));
+  }
+
+  @Test
+  void reportsNoLostQuorumForRepliesThatMissOnePoll() throws Exception {
+    signalReplicas("-STOP");
+    var status = new FutureTask<>(() -> gateway.getJson("/v1/status"));
+    Thread.ofPlatform().start(status);
+    // The fault: longer than a first poll, and shorter than the one that confirms it.
+    Thread.sleep(3_000);
+    signalReplicas("-CONT");
+
+    assertThat(status.get().at("/groups/0/health").asText()).isIn("HEALTHY", "DEGRADED");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.replica;
 
 import static dev.fenceline.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,22 @@ class BackupCommandTest {
 
     assertThat(result.getOutput()).contains("Backed up replica-0-1");
     assertThat(result.errors()).contains("Skipped replica-0-0", "lacks history");
+  }
+
+  /** systemd skips a unit with an unmet condition, and counts that as a success. */
+  @Test
+  void failsTheTimersUnitWithoutTheBackupVolume() throws Exception {
+    String unit = Files.readString(Path.of("../deploy/systemd/fenceline-backup@.service"));
+    assertThat(unit).doesNotContain("Condition");
+    String check =
+        unit.replaceAll("(?s).*\nExecStartPre=([^\n]*).*", "$1")
+            .replace("/var/backups/fenceline", root.resolve("volume").toString());
+
+    Process failed = new ProcessBuilder("sh", "-c", check).start();
+    assertThat(failed.getErrorStream()).asString(UTF_8).contains("No backup was taken");
+    assertThat(failed.waitFor()).isOne();
+    Files.createDirectory(root.resolve("volume"));
+    assertThat(new ProcessBuilder("sh", "-c", check).start().waitFor()).isZero();
   }
 
   @Test

@@ -17,9 +17,11 @@ import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.transport.NettyNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -28,6 +30,9 @@ import java.util.stream.IntStream;
 final class GroupPoller implements AutoCloseable {
   private static final Duration REPLY_TIMEOUT = Duration.ofMillis(1_500);
 
+  /** For the poll that confirms the loss of a quorum, since this process may be the slow one. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+
   /** A first poll includes one TLS handshake for each replica. */
   private static final Duration CONNECT_TIME_PER_GROUP = Duration.ofMillis(100);
 
@@ -35,6 +40,7 @@ final class GroupPoller implements AutoCloseable {
   private final FencelineClient client;
   private final LedgerClient ledgerClient;
   private final ForkDetector forks;
+  private final Set<Integer> groupsWithoutQuorum = new HashSet<>();
   private boolean hasPolled;
 
   /** From the last poll, for each group with several shards. */
@@ -60,12 +66,32 @@ final class GroupPoller implements AutoCloseable {
     }
     List<CompletableFuture<GroupReport>> polls =
         IntStream.range(0, groupCount).mapToObj(group -> pollGroup(group, timeout)).toList();
-    List<GroupReport> reports = polls.stream().map(CompletableFuture::join).toList();
+    List<GroupReport> reports =
+        polls.stream().map(CompletableFuture::join).map(this::confirmReport).toList().stream()
+            .map(CompletableFuture::join)
+            .toList();
+    groupsWithoutQuorum.clear();
+    reports.stream()
+        .filter(GroupReport::lacksAnswers)
+        .forEach(report -> groupsWithoutQuorum.add(report.group()));
     reports.stream()
         .flatMap(GroupReport::streamEvidence)
         .distinct()
         .forEach(forks::observeEvidence);
     return reports;
+  }
+
+  /** Repeats the first poll that lacks a quorum of answers without a failed connection. */
+  private CompletableFuture<GroupReport> confirmReport(GroupReport report) {
+    return report.lacksAnswers()
+            && !groupsWithoutQuorum.contains(report.group())
+            && !collectFailures(report.group()).preventsQuorum()
+        ? pollGroup(report.group(), CONFIRMATION_TIMEOUT)
+        : CompletableFuture.completedFuture(report);
+  }
+
+  private ConnectionFailures collectFailures(int group) {
+    return node.call(() -> ConnectionFailures.collectFailures(node.getEnvironment(), group));
   }
 
   /**
@@ -77,8 +103,7 @@ final class GroupPoller implements AutoCloseable {
     List<String> alarms = new ArrayList<>();
     for (GroupReport report : reports) {
       if (!report.canOrderRequests()) {
-        var failures =
-            node.call(() -> ConnectionFailures.collectFailures(environment, report.group()));
+        ConnectionFailures failures = collectFailures(report.group());
         if (failures.preventsQuorum()) {
           alarms.add(failures.describeOutage(environment.keyring().getPrincipal(), report.group()));
         }

@@ -124,6 +124,11 @@ record GroupReport(
     return alarms;
   }
 
+  /** Returns whether too few replicas have answered for a quorum. */
+  boolean lacksAnswers() {
+    return listStatuses().size() < Quorums.QUORUM;
+  }
+
   boolean canOrderRequests() {
     Health health = getHealth(/* isForked= */ false, /* hasLateConsumer= */ false);
     return health != Health.NO_QUORUM && health != Health.RESTORE_PENDING;

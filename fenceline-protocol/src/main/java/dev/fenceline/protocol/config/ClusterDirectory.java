@@ -159,6 +159,11 @@ public final class ClusterDirectory {
         getClusterFile(), ClusterFileWriter.formatFile(config.withSettings(fileConfig.settings())));
   }
 
+  /** Returns the directory with an empty file for each host that a member has moved from. */
+  public Path getReplacedHostsDirectory() {
+    return root.resolve("replaced-hosts");
+  }
+
   /** Returns the file of the changes that the host has learned. No backup or restore touches it. */
   public Path getLearnedFile() {
     return dataRoot.resolve("membership.json");
