@@ -1,5 +1,7 @@
 package dev.fenceline.engine;
 
+import java.util.stream.Gatherers;
+import java.util.function.LongFunction;
 import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static dev.fenceline.engine.TestCluster.releaseLease;
@@ -46,7 +48,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of snapshots, on a replica with a large cache and on one with none. */
 class ResourceScanTest {
@@ -284,9 +285,6 @@ class ResourceScanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A page holds every lease that a later commit has touched",
-      withExceptions = AssertionError.class)
   void holdsNoReleasedLeaseOutsideThePagesWindow() throws RefusalException {
     cluster.commitEffects(
         LongStream.range(0, 200)
@@ -304,6 +302,57 @@ class ResourceScanTest {
         assertThat(leases.size()).isLessThanOrEqualTo(10);
       }
     }
+  }
+
+  @Test
+  void holdsOnePageOfTheReleasedLeasesInItsWindow() throws RefusalException {
+    commitLeaseEffects(5_000, start -> acquireLease(BERTH, start, start + 1));
+    ScanQuery query = createQuery(0, BERTH).build();
+    ScanAnswer expected = getGroup(0).readPage(query);
+    commitLeaseEffects(5_000, index -> releaseLease(BERTH, 4_999 - index));
+    var scan = new ResourceScan(query);
+    getGroup(0).engine.createScanBarrier(READER, scan);
+    ScanAnswer answer;
+    while ((answer = getGroup(0).engine.runScanStep(scan)) == null) {
+      assertThat(scan.getByteCount()).isLessThan(512 << 10);
+    }
+    assertThat(answer).isEqualTo(expected);
+  }
+
+  @Test
+  void skipsLaterLeasesInSeveralStepsWhileBlocksExecute() throws RefusalException {
+    cluster.commitEffects(acquireLease(BERTH, 5_000, 5_001), acquireLease(BERTH, 5_001, 5_002));
+    ScanQuery query = createQuery(0, BERTH).build();
+    ScanAnswer expected = getGroup(0).readPage(query);
+    commitLeaseEffects(5_000, start -> acquireLease(BERTH, start, start + 1));
+    var scan = new ResourceScan(query);
+    getGroup(0).engine.createScanBarrier(READER, scan);
+    ScanAnswer answer = null;
+    for (int step = 0; answer == null; step++) {
+      if (step % 2 == 0) {
+        cluster.commitEffects(releaseLease(BERTH, 5_000), acquireLease(BERTH, 5_000, 5_001), releaseLease(BERTH, step));
+      }
+      answer = getGroup(0).engine.runScanStep(scan);
+    }
+    assertThat(answer).isEqualTo(expected);
+  }
+
+  @Test
+  void expiresAPageWhoseLaterLeasesExceedItsShareOfTheHeap() throws RefusalException {
+    cluster = new TestCluster(Map.of(Setting.SCAN_UNDO_BYTES, 256L << 10), 1);
+    cluster.commitEffects(postLine(BERTH, 1));
+    ScanQuery.Builder query = createQuery(0, BERTH);
+    commitLeaseEffects(2_500, start -> acquireLease(BERTH, start, start + 1));
+    assertRefusal(
+        ErrorCode.SNAPSHOT_EXPIRED, "scan_undo_bytes", () -> getGroup(0).readPage(query.build()));
+    assertThat(getGroup(0).readPage(query.setTo(100).build()).getResourcesCount()).isOne();
+  }
+
+  private void commitLeaseEffects(int effectCount, LongFunction<Effect> createEffect) {
+    LongStream.range(0, effectCount)
+        .mapToObj(createEffect)
+        .gather(Gatherers.windowFixed(250))
+        .forEach(effects -> cluster.commitEffects(effects.toArray(Effect[]::new)));
   }
 
   @Test

@@ -38,6 +38,14 @@ public final class ResourceScan {
   /** What an undone version counts against the limit, besides the bytes read from the store. */
   private static final int VERSION_BYTES = 1 << 10;
 
+  /** The heap of a lease with the longest holder, and at most that of a resource's name. */
+  private static final int LEASE_BYTES = 448;
+
+  private static final int WINDOW_BYTES = 48;
+
+  /** One resource's later changes may take {@code scan_undo_bytes} divided by this in the heap. */
+  private static final int UNDO_BYTES_PER_HEAP_BYTE = 4;
+
   private final ScanQuery query;
   private final ScanAnswer.Builder page = ScanAnswer.newBuilder();
 
@@ -53,7 +61,8 @@ public final class ResourceScan {
   private @Nullable Object stateToken;
 
   private int leaseCount;
-  private long undoByteCount;
+  private long pageByteCount;
+ private long undoByteCount;
 
   public ResourceScan(ScanQuery query) {
     this.query = query;
@@ -102,6 +111,12 @@ public final class ResourceScan {
     return new ScanBarrier(state, query.getSelection(), query.getTimestamp());
   }
 
+  /** Returns the heap that the steps so far have retained. */
+  public long getByteCount() {
+    return pageByteCount
+        + (undo == null ? 0 : (long) undo.getLeaseCount() * LEASE_BYTES + undo.getChangeByteCount());
+  }
+
   /** Lists some names, undoes one version or reads one resource. Returns null unless it is done. */
   public @Nullable ScanAnswer runStep(GroupState state, MissingResults missingResults)
       throws RefusalException {
@@ -125,14 +140,18 @@ public final class ResourceScan {
     Resource resource = state.resources.peekResource(name);
     if (undo == null) {
       long keptVersion = resource.history.findFirstVersion(query.getSequence()) - 1;
-      undo = new ResourceUndo(name, query.getTimestamp(), keptVersion);
+      undo = new ResourceUndo(name, query.getTimestamp(), keptVersion, createLeaseQuery(name));
     }
+    checkUndoBytes(state, undo.getChangeByteCount() * UNDO_BYTES_PER_HEAP_BYTE);
     if (undo.getLastAddedVersion() < resource.version) {
       undo.addVersion(readVersion(state, missingResults, resource, undo.getLastAddedVersion() + 1));
       return null;
     }
     Queries.checkBacklog(resource);
-    ResourceAnswer answer = undo.readState(resource, createLeaseQuery(name), state);
+    ResourceAnswer answer = undo.readState(resource, state);
+ if (answer == null) {
+ return null;
+ }
     undo = null;
     names.remove();
     return addResource(name, answer) ? null : page.build();
@@ -194,11 +213,8 @@ public final class ResourceScan {
   private Applied readVersion(
       GroupState state, MissingResults missingResults, Resource resource, long version)
       throws RefusalException {
-    long maxByteCount = state.config.getSetting(Setting.SCAN_UNDO_BYTES);
-    if (undoByteCount + (resource.version - version + 1) * VERSION_BYTES > maxByteCount) {
-      throw createExpiry("the page's later commits exceed scan_undo_bytes=" + maxByteCount);
-    }
-    // The boundary only falls, so the page's first version checks it for the others.
+    checkUndoBytes(state, undoByteCount + (resource.version - version + 1) * VERSION_BYTES);
+// The boundary only falls, so the page's first version checks it for the others.
     if (undoByteCount == 0 && missingResults.lacksBlocksAfter(query.getSequence())) {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE, "the replica is still fetching the blocks after the snapshot");
@@ -208,6 +224,13 @@ public final class ResourceScan {
         state.outbox.readApplied(resource.history.listLocations(version, 1).getLong(0)).applied();
     undoByteCount += VERSION_BYTES + state.outbox.getLoadedByteCount() - loadedByteCount;
     return applied;
+  }
+
+  private void checkUndoBytes(GroupState state, long byteCount) throws RefusalException {
+    long maxByteCount = state.config.getSetting(Setting.SCAN_UNDO_BYTES);
+    if (byteCount > maxByteCount) {
+      throw createExpiry("the page's later commits exceed scan_undo_bytes=" + maxByteCount);
+    }
   }
 
   private ResourceQuery createLeaseQuery(String name) {
@@ -236,6 +259,7 @@ public final class ResourceScan {
     }
     page.addResources(ScannedResource.newBuilder().setResource(name).setState(answer));
     leaseCount += answer.getLeasesCount();
+    pageByteCount += (answer.getLeasesCount() + 1L) * LEASE_BYTES + (long) answer.getBlockedWindowsCount() * WINDOW_BYTES;
     if (answer.getHasMoreLeases()) {
       long lastEnd = answer.getLeases(answer.getLeasesCount() - 1).getEnd();
       page.getNextBuilder().setResource(name).setLeaseTime(lastEnd);

@@ -1,5 +1,10 @@
 package dev.fenceline.engine.query;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import dev.fenceline.engine.group.GroupState;
 import dev.fenceline.engine.resource.BlockedWindows;
 import dev.fenceline.engine.resource.ResolvedEffect;
@@ -10,21 +15,25 @@ import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 
 /** The difference between a resource's committed state and its state at an earlier timestamp. */
 final class ResourceUndo {
-  /** By start: each lease that a later commit has touched, or empty if it did not exist. */
-  private final Map<Long, Optional<LeaseRecord>> earlierLeases = new HashMap<>();
+  /** An entry of {@link #laterStarts}, while the set grows. */
+  private static final int START_BYTES = 32;
+
+  /** A step ends after this many leases that did not exist at the timestamp. */
+  private static final int MAX_SKIPPED_LEASES = 2048;
+
+  /** By start: the window's first leases at the timestamp so far, one more than the limit. */
+  private final NavigableMap<Long, LeaseRecord> earlierLeases = new TreeMap<>();
+
+  /** The starts of the leases in the window that later commits have acquired. */
+  private final LongSet laterStarts = new LongOpenHashSet(0);
 
   private final BlockedWindows.Undo windows = new BlockedWindows.Undo();
   private final String name;
   private final long timestamp;
+ private final ResourceQuery query;
 
   /** The last version that is at most {@code timestamp}, among those that were added. */
   private long version;
@@ -32,8 +41,15 @@ final class ResourceUndo {
   private long lastAddedVersion;
   private long balanceChange;
 
+  /** The calendar's leases that end after this time have yet to be read. */
+  private long calendarTime;
+
+  private int skippedLeaseCount;
+
   /** Requires that no commit through {@code version} is above {@code timestamp}. */
-  ResourceUndo(String name, long timestamp, long version) {
+  ResourceUndo(String name, long timestamp, long version, ResourceQuery query) {
+ this.query = query;
+ this.calendarTime = query.getFrom();
     this.name = name;
     this.timestamp = timestamp;
     this.version = version;
@@ -42,6 +58,15 @@ final class ResourceUndo {
 
   long getLastAddedVersion() {
     return lastAddedVersion;
+  }
+
+  int getLeaseCount() {
+    return earlierLeases.size();
+  }
+
+  /** Returns the heap that grows with the later commits. */
+  long getChangeByteCount() {
+    return (long) laterStarts.size() * START_BYTES + windows.getByteCount();
   }
 
   /** Adds the result that gave the resource its next version. */
@@ -62,60 +87,65 @@ final class ResourceUndo {
         if (cursor.getOperation() == EffectCursor.POST_LEDGER_LINE) {
           balanceChange += cursor.getFirstOperand();
         }
-        windows.addEffect(
-            cursor.getOperation(), cursor.getFirstOperand(), cursor.getSecondOperand());
-        addLeaseEffect(
-            cursor.getOperation(), cursor.getFirstOperand(), releasedEnd, cursor.getText());
-      }
+        addEffect(cursor.getOperation(), cursor.getFirstOperand(), cursor.getSecondOperand(), releasedEnd, cursor.getText());
+}
     }
   }
 
   /**
-   * Returns the state at the timestamp. Requires that every version was added, and that each queued
-   * commit is above the timestamp.
+   * Returns the state at the timestamp, or null if that takes another call. Requires that every
+   * version was added, and that each queued commit is above the timestamp.
    */
-  ResourceAnswer readState(Resource resource, ResourceQuery query, GroupState state) {
+  @Nullable ResourceAnswer readState(Resource resource, GroupState state) {
     for (ResolvedEffect effect : VisibleState.listQueuedEffects(resource, state.backlog)) {
-      windows.addEffect(effect.operation, effect.first, effect.second);
-      addLeaseEffect(effect.operation, effect.first, effect.releasedLeaseEnd, effect.getText());
+      addEffect(effect.operation, effect.first, effect.second, effect.releasedLeaseEnd, effect.getText());
     }
-    int limit = query.getLeaseLimit();
-    List<LeaseRecord> leases = new ArrayList<>();
+    skippedLeaseCount = 0;
     if (resource.calendar != null) {
-      resource.calendar.visitLeases(
-          query.getFrom(),
-          state.resources.readAhead,
-          (start, end, holder) -> {
-            if (start < query.getTo() && !earlierLeases.containsKey(start)) {
-              leases.add(VisibleState.createLease(start, end, holder));
-            }
-            // One more than the limit shows whether the page is the last.
-            return end < query.getTo() && leases.size() <= limit;
-          });
+      resource.calendar.visitLeases(calendarTime, state.resources.readAhead, this::visitLease);
     }
-    if (!earlierLeases.isEmpty()) {
-      earlierLeases.values().stream()
-          .flatMap(Optional::stream)
-          .filter(lease -> BlockedWindows.isSelected(query, lease.getStart(), lease.getEnd()))
-          .forEach(leases::add);
-      leases.sort(Comparator.comparingLong(LeaseRecord::getStart));
+    if (skippedLeaseCount == MAX_SKIPPED_LEASES) {
+      return null;
     }
     return ResourceAnswer.newBuilder()
         .setVersion(version)
         .setBalance(VisibleState.readBalance(resource) - balanceChange)
-        .addAllLeases(leases.subList(0, Math.min(leases.size(), limit)))
+        .addAllLeases(earlierLeases.values().stream().limit(query.getLeaseLimit()).toList())
         .addAllBlockedWindows(windows.listWindows(resource.blockedWindows, query))
-        .setHasMoreLeases(leases.size() > limit)
+        .setHasMoreLeases(earlierLeases.size() > query.getLeaseLimit())
         .build();
   }
 
-  /** The first effect on a start shows what was there before. */
-  private void addLeaseEffect(int operation, long start, long releasedEnd, String holder) {
-    if (operation == EffectCursor.ACQUIRE_LEASE) {
-      earlierLeases.putIfAbsent(start, Optional.empty());
+  private boolean visitLease(long start, long end, String holder) {
+    calendarTime = end;
+    skippedLeaseCount += laterStarts.contains(start) ? 1 : 0;
+    addEarlierLease(start, end, holder);
+    return skippedLeaseCount < MAX_SKIPPED_LEASES && mayBeInPage(end, Long.MAX_VALUE);
+  }
+
+  /** Adding a queued effect again, or later as part of its version, changes nothing. */
+  private void addEffect(int operation, long start, long end, long releasedEnd, String holder) {
+    windows.addEffect(operation, start, end);
+    if (operation == EffectCursor.ACQUIRE_LEASE && mayBeInPage(start, end)) {
+      laterStarts.add(start);
     } else if (operation == EffectCursor.RELEASE_LEASE) {
-      earlierLeases.putIfAbsent(
-          start, Optional.of(VisibleState.createLease(start, releasedEnd, holder)));
+      addEarlierLease(start, releasedEnd, holder);
     }
+  }
+
+  /** Adds a lease that has existed since the timestamp, unless a later commit has acquired it. */
+  private void addEarlierLease(long start, long end, String holder) {
+    if (mayBeInPage(start, end) && !laterStarts.contains(start)) {
+      earlierLeases.put(start, VisibleState.createLease(start, end, holder));
+      if (earlierLeases.size() > query.getLeaseLimit() + 1) {
+        earlierLeases.pollLastEntry();
+      }
+    }
+  }
+
+  /** Once it is false for a lease, it stays false. */
+  private boolean mayBeInPage(long start, long end) {
+    return BlockedWindows.isSelected(query, start, end)
+        && (earlierLeases.size() <= query.getLeaseLimit() || start < earlierLeases.lastKey());
   }
 }

@@ -24,6 +24,10 @@ public record BlockedWindows(List<StoredWindow> windows) {
   public static final class Undo {
     private final Map<BlockedWindow, Boolean> wasBlocked = new HashMap<>();
 
+    public long getByteCount() {
+      return 2L * WINDOW_BYTES * wasBlocked.size();
+    }
+
     public void addEffect(int operation, long start, long end) {
       if (operation == EffectCursor.BLOCK_RESOURCE || operation == EffectCursor.UNBLOCK_RESOURCE) {
         wasBlocked.putIfAbsent(

@@ -1,5 +1,7 @@
 package dev.fenceline.server.replica;
 
+import java.util.Comparator;
+import java.util.Collections;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.runtime.TokenBucket;
@@ -25,10 +27,16 @@ final class ScanQueue {
   /** Ends a slice on a clock that stands still during a task. */
   private static final int MAX_STEPS_PER_SLICE = 256;
 
+  /** While the started jobs hold more, only the largest runs, so that it ends and frees its heap. */
+  static final long MAX_STARTED_BYTES = 8 << 20;
+
   /** Work in steps that are much shorter than a slice. */
   interface Job {
     /** Returns whether the job has ended. */
     boolean runStep();
+
+    /** Returns the heap that the steps so far have retained. */
+    long getByteCount();
   }
 
   private final Scheduler scheduler;
@@ -87,11 +95,15 @@ final class ScanQueue {
 
   private void runSlice() {
     long deadlineNanos = scheduler.getMonotonicNanos() + SLICE_MICROS * 1000L;
-    Map.Entry<Principal, Deque<Job>> next = queues.firstEntry();
+    boolean isMemoryFull = queues.values().stream().mapToLong(ScanQueue::getStartedBytes).sum() > MAX_STARTED_BYTES;
+ Map.Entry<Principal, Deque<Job>> next = isMemoryFull ? Collections.max(queues.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(ScanQueue::getStartedBytes))) : queues.firstEntry();
     Deque<Job> jobs = next.getValue();
     for (int count = 0; count < MAX_STEPS_PER_SLICE && !jobs.isEmpty(); count++) {
       if (jobs.element().runStep()) {
         jobs.remove();
+        if (isMemoryFull) {
+          break;
+        }
       }
       if (scheduler.getMonotonicNanos() - deadlineNanos >= 0) {
         break;
@@ -101,5 +113,9 @@ final class ScanQueue {
     if (!jobs.isEmpty()) {
       queues.put(next.getKey(), jobs);
     }
+  }
+
+private static long getStartedBytes(Deque<Job> jobs) {
+    return jobs.element().getByteCount();
   }
 }

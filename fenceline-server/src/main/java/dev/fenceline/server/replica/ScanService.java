@@ -136,6 +136,11 @@ final class ScanService {
     }
 
     @Override
+    public long getByteCount() {
+      return progress.getByteCount();
+    }
+
+    @Override
     public boolean runStep() {
       try {
         if (!isCancelled && connection.isConnected()) {

@@ -1,15 +1,13 @@
 package dev.fenceline.server.replica;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
-import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.junit.jupiter.api.Test;
 
 /** Scans on an event loop whose clock advances with the work of its tasks. */
@@ -17,51 +15,10 @@ class ScanQueueTest {
   private static final long STEP_NANOS = 10_000;
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private static final class BusyLoop implements Scheduler {
-    private record Task(long dueNanos, long order, Runnable work) {}
-
-    private final PriorityQueue<Task> tasks =
-        new PriorityQueue<>(
-            Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
-    private long nowNanos;
-    private long taskCount;
-
-    void runFor(long durationNanos) {
-      long endNanos = nowNanos + durationNanos;
-      while (nowNanos < endNanos && !tasks.isEmpty()) {
-        Task task = tasks.remove();
-        nowNanos = Math.max(nowNanos, task.dueNanos());
-        task.work().run();
-      }
-    }
-
-    @Override
-    public long getMonotonicNanos() {
-      return nowNanos;
-    }
-
-    @Override
-    public long getWallClockMillis() {
-      return nowNanos / 1_000_000;
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable work) {
-      Task task = new Task(nowNanos + delayNanos, taskCount++, work);
-      tasks.add(task);
-      return () -> tasks.remove(task);
-    }
-
-    @Override
-    public void execute(Runnable work) {
-      schedule(0, work);
-    }
-  }
-
   private final BusyLoop loop = new BusyLoop();
   private final ScanQueue queue =
       new ScanQueue(loop, Runnable::run, Setting.SCAN_CPU_PERCENT.getDefaultValue());
-  private final long[] busyNanosByReader = new long[2];
+  private final long[] busyNanosByReader = new long[40];
 
   @Test
   void keepsCommitLatencyUnderScanFlood() {
@@ -112,15 +69,52 @@ class ScanQueueTest {
     assertThat(busyNanosByReader[0]).isGreaterThanOrEqualTo(SECOND_NANOS / 10);
   }
 
-  private void addEndlessScans(int reader, int count) {
-    for (int index = 0; index < count; index++) {
-      queue.addJob(
-          Principal.ofCoordinator(reader),
-          () -> {
-            loop.nowNanos += STEP_NANOS;
-            busyNanosByReader[reader] += STEP_NANOS;
-            return false;
-          });
+  @Test
+  void finishesGrowingScansWithinTheLimitAndOneScan() {
+    long scanBytes = 4 << 20;
+    List<Scan> scans = IntStream.range(0, 40).mapToObj(reader -> addScan(reader, 1_024, scanBytes / 1_024)).toList();
+
+    while (scans.stream().anyMatch(scan -> scan.remainingStepCount > 0)) {
+      loop.runFor(1);
+      assertThat(scans.stream().filter(scan -> scan.remainingStepCount > 0).mapToLong(Scan::getByteCount).sum())
+          .isLessThanOrEqualTo(ScanQueue.MAX_STARTED_BYTES + scanBytes);
     }
   }
+
+  private final class Scan implements ScanQueue.Job {
+    final int reader;
+    final long bytesPerStep;
+    long remainingStepCount;
+    long byteCount;
+
+    Scan(int reader, long stepCount, long bytesPerStep) {
+      this.reader = reader;
+      this.remainingStepCount = stepCount;
+      this.bytesPerStep = bytesPerStep;
+    }
+
+    @Override
+    public boolean runStep() {
+      loop.nowNanos += STEP_NANOS;
+      busyNanosByReader[reader] += STEP_NANOS;
+      byteCount += bytesPerStep;
+      return --remainingStepCount == 0;
+    }
+
+    @Override
+    public long getByteCount() {
+      return byteCount;
+    }
+  }
+
+  private Scan addScan(int reader, long stepCount, long bytesPerStep) {
+    var scan = new Scan(reader, stepCount, bytesPerStep);
+    queue.addJob(Principal.ofCoordinator(reader), scan);
+    return scan;
+  }
+
+  private void addEndlessScans(int reader, int count) {
+    for (int index = 0; index < count; index++) {
+      addScan(reader, Long.MAX_VALUE, 0);
+} }
 }

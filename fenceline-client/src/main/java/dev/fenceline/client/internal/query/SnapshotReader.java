@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal.query;
 
+import dev.fenceline.protocol.wire.LeaseRecord;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.PageRequest;
@@ -32,6 +33,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one snapshot. Free windows and leases by holder are filters over its resources. */
 final class SnapshotReader implements ReadSnapshot {
+  /** The heap of a blocked window, or of a lease with a short holder. */
+  private static final long ITEM_BYTES = 96;
+
+  private static final long LEASE_BYTES_WITHOUT_HOLDER = 64;
+  private static final long TARGET_BYTES = SnapshotPage.TARGET_LEASES * ITEM_BYTES;
+  private static final long MAX_BYTES = SnapshotPage.MAX_LEASES * ITEM_BYTES;
+
   /** Converts a resource, of whose leases {@code state} has all that overlap {@code window}. */
   private interface Filter<T> {
     List<T> selectItems(ResourceState state, TimeWindow window);
@@ -46,7 +54,7 @@ final class SnapshotReader implements ReadSnapshot {
     private final Map<String, List<T>> itemsByResource = new TreeMap<>();
     private int segmentIndex;
     private ScanPosition start = ScanPosition.getDefaultInstance();
-    private int leaseCount;
+    private long byteCount;
 
     /** The leases so far of the resource at {@code start}, and the time from which they count. */
     private ResourceAnswer.@Nullable Builder partialState;
@@ -85,7 +93,7 @@ final class SnapshotReader implements ReadSnapshot {
     CompletableFuture<SnapshotPage<T>> readPages() {
       ScanSegment segment = segments.get(segmentIndex);
       Position position = cursor.getPosition(segment.group());
-      int resourceLimit = leaseCount >= SnapshotPage.TARGET_LEASES ? 1 : countRemainingResources();
+      int resourceLimit = byteCount >= TARGET_BYTES ? 1 : countRemainingResources();
       ScanQuery query =
           ScanQuery.newBuilder()
               .setSelection(segment.selection())
@@ -109,10 +117,9 @@ final class SnapshotReader implements ReadSnapshot {
       start = page.getNext();
       segmentIndex += page.hasNext() ? 0 : 1;
       boolean isLast = segmentIndex == segments.size();
-      int maxLeaseCount =
-          partialState == null ? SnapshotPage.TARGET_LEASES : SnapshotPage.MAX_LEASES;
-      if (!isLast && countRemainingResources() > 0 && leaseCount < maxLeaseCount) {
-        return readPages();
+      long maxByteCount = partialState == null ? TARGET_BYTES : MAX_BYTES;
+      if (!isLast && countRemainingResources() > 0 && byteCount < maxByteCount) {
+return readPages();
       }
       if (partialState != null) {
         finishResource(start.getResource(), partialState.build(), start.getLeaseTime());
@@ -125,11 +132,10 @@ final class SnapshotReader implements ReadSnapshot {
 
     private void addResource(ScannedResource scanned) {
       ResourceAnswer state = scanned.getState();
-      // A blocked window takes as much memory as a lease.
-      leaseCount +=
-          state.getLeasesCount() + (partialState == null ? state.getBlockedWindowsCount() : 0);
-      if (partialState == null) {
-        boolean isContinued =
+      byteCount += state.getLeasesList().stream().mapToLong(SnapshotReader::computeLeaseBytes).sum();
+if (partialState == null) {
+ byteCount += state.getBlockedWindowsCount() * ITEM_BYTES;
+ boolean isContinued =
             start.hasLeaseTime() && start.getResource().equals(scanned.getResource());
         partialStartTime = isContinued ? start.getLeaseTime() : window.start();
       } else {
@@ -243,6 +249,16 @@ final class SnapshotReader implements ReadSnapshot {
       String parameters, TimeWindow window, PageRequest page, Filter<T> filter) {
     InputRules.throwIfPresent(InputRules.describeTime("from", window.start()));
     return new PageCollector<>(parameters, window, page, filter).readPages();
+  }
+
+  /** A string takes up to 2 bytes for each of UTF-8, and JSON takes 6 for a control character. */
+  private static long computeLeaseBytes(LeaseRecord lease) {
+    ByteString holder = lease.getHolderBytes();
+    long byteCount = LEASE_BYTES_WITHOUT_HOLDER;
+    for (int index = 0; index < holder.size(); index++) {
+      byteCount += Byte.toUnsignedInt(holder.byteAt(index)) < ' ' ? 6 : 2;
+    }
+    return Math.max(byteCount, ITEM_BYTES);
   }
 
   private static CompletableFuture<ScanAnswer> convertMoveFailure(Throwable failure) {
