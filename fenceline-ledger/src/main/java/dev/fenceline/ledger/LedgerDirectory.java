@@ -1,5 +1,6 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.ledger.state.ResourceMap;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.state.GroupState;
@@ -284,32 +285,32 @@ public final class LedgerDirectory {
     }
   }
 
-  /**
-   * Replaces a stopped shard's data of one group by {@code copy}, and returns its outages: those
-   * that it has kept, after {@code outageChanges}. The previous directory stays under a new name.
-   */
-  public List<Outage> installCopy(StateCopier.Copy copy, List<Outage> outageChanges)
-      throws IOException {
-    return installCopy(copy, outageChanges, FailoverState.getDefaultInstance());
+  /** Returns an empty state for a copy of {@code group}, which keeps on disk what exceeds its heap. */
+  public GroupState createCopyStore(int group) throws IOException {
+    createRoot();
+    return new GroupState(
+        new ResourceMap(new GroupLedger.Options(Duration.ZERO).maxHeapResources(), root.resolve("copy-of-group-" + group)));
   }
 
-  /** Keeps the outages of {@code replicated} instead, if it has a list. */
+  /**
+   * Replaces a stopped shard's data of one group by {@code copy}, whose store is {@code state}.
+   * Returns its outages after {@code outageChanges}: those of {@code replicated} if it has a list,
+   * and otherwise those that the shard has kept. The previous directory stays under a new name.
+   */
   public List<Outage> installCopy(
-      StateCopier.Copy copy, List<Outage> outageChanges, FailoverState replicated)
+      StateCopier.Copy copy, GroupState state, List<Outage> outageChanges, FailoverState replicated)
       throws IOException {
-    createRoot();
-    int group = copy.state().position().getGroup();
+    Position position = copy.position();
+    int group = position.getGroup();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
-    Position position = copy.state().position();
-    if (replicated.getRestartEpoch() > copy.state().restartEpoch()) {
+if (replicated.getRestartEpoch() > copy.restartEpoch()) {
       throw new IOException("group=" + group + " was restored during the copy; repeat the command");
     }
     long throughSequence = extendSkip(group, position.getSequence(), replicated);
     List<LedgerResultsPage> pages =
-        readResults(group, copy.state().restartEpoch(), throughSequence);
-    GroupState state =
-        GroupState.fromCopy(
+        readResults(group, copy.restartEpoch(), throughSequence);
+    state.finishCopy(
             copy,
             GroupAssignments.getAssignment(config, principal, group),
             startRecovery(pages).build());
@@ -329,9 +330,7 @@ public final class LedgerDirectory {
     checkOutageSize(group, kept, outageChanges);
     Stream.concat(kept.stream(), outageChanges.stream())
         .forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
-    try {
-      Journal.formatAfter(replacement, state);
-      new SnapshotFile(replacement).writeState(state, List.of());
+    try (GroupState snapshot = state.createCopy()) { Journal.formatAfter(replacement, state); new SnapshotFile(replacement).writeState(snapshot, List.of());
     } catch (IOException exception) {
       deleteGroupDirectory(replacement);
       throw exception;

@@ -1,10 +1,10 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.ledger.state.GroupState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.delivery.Position;
-import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
 import dev.fenceline.protocol.Principal;
@@ -36,7 +36,7 @@ final class LedgerDirectoryTest {
 
   private static final StateCopier.Copy COPY =
       new StateCopier.Copy(
-          new StateCopy(new Position(0, 9, 0, ""), List.of(), 1, 0, 0, 0), Optional.empty());
+          new Position(0, 9, 0, ""), 1, 0, 0, 0, Optional.empty());
   private static final long RESTART_EPOCH = 1_000;
 
   private LedgerDirectory ledgerDirectory;
@@ -117,7 +117,7 @@ final class LedgerDirectoryTest {
     try (GroupLedger ledger = openLedger()) {
       ledger.setOutage(outage);
     }
-    ledgerDirectory.installCopy(COPY, List.of());
+    installCopy(COPY, List.of());
     try (GroupLedger ledger = openLedger()) {
       assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(outage);
     }
@@ -132,7 +132,7 @@ final class LedgerDirectoryTest {
     try (GroupLedger ledger = openLedger()) {
       assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(crane);
     }
-    ledgerDirectory.installCopy(COPY, List.of(gate, crane.toBuilder().clearIsDown().build()));
+    installCopy(COPY, List.of(gate, crane.toBuilder().clearIsDown().build()));
     try (GroupLedger ledger = openLedger()) {
       assertThat(ledger.getDurableState().getStatus().getOutagesList()).containsExactly(gate);
     }
@@ -143,8 +143,8 @@ final class LedgerDirectoryTest {
   void adoptsTheOutagesOfARestoredGroupOnlyIfTheJournalPrecedesThem(
       long journalEpoch, int expectedOutageCount) throws IOException {
     var position = new Position(0, 300, journalEpoch, "");
-    ledgerDirectory.installCopy(
-        new StateCopier.Copy(new StateCopy(position, List.of(), 1, 0, 0, 0), Optional.empty()),
+    installCopy(
+        new StateCopier.Copy(position, 1, 0, 0, 0, Optional.empty()),
         List.of());
     FailoverState.Builder replicated = FailoverState.newBuilder().setRestartEpoch(RESTART_EPOCH);
     replicated
@@ -215,6 +215,12 @@ final class LedgerDirectoryTest {
   private LedgerRecovery readLastRecovery() throws IOException {
     try (GroupLedger ledger = openLedger()) {
       return ledger.getDurableState().getStatus().getRecoveriesList().getLast();
+    }
+  }
+
+private void installCopy(StateCopier.Copy copy, List<Outage> outageChanges) throws IOException {
+    try (GroupState state = ledgerDirectory.createCopyStore(0)) {
+      ledgerDirectory.installCopy(copy, state, outageChanges, FailoverState.getDefaultInstance());
     }
   }
 }

@@ -1,15 +1,14 @@
 package dev.fenceline.ledger;
 
+import dev.fenceline.ledger.state.GroupState;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_EXECUTED;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_REFUSED;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
-import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
@@ -170,12 +169,12 @@ final class ReplacedStandbyTest {
       return;
     }
     long version = expectedStates.keySet().stream().filter(block -> block <= sequence).count();
-    var crane = new ResourceState(CRANE, version, 0, List.of(), false, List.of(), Optional.empty());
-    var copy =
-        new StateCopy(blocks.get(sequence - 1).getPosition(), List.of(crane), sequence, 0, 0, 0);
-    openDirectory(shard)
-        .installCopy(new StateCopier.Copy(copy, Optional.empty()), List.of(), replicated);
-  }
+    var copy = new StateCopier.Copy(blocks.get(sequence - 1).getPosition(), sequence, 0, 0, 0, Optional.empty());
+    try (GroupState state = openDirectory(shard).createCopyStore(0)) {
+      state.openResource(CRANE).setState(version, 0);
+      openDirectory(shard).installCopy(copy, state, List.of(), replicated);
+    }
+}
 
   private LedgerDirectory openDirectory(int shard) {
     return new LedgerDirectory(

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
-import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamBlock;
@@ -560,13 +559,11 @@ final class RestoredCommandsTest {
       throws IOException {
     ledger.close();
     directory = directory.resolveSibling("copy");
-    var copy =
-        new StateCopy(
-            BLOCKS.get(2).getPosition(), List.of(), maxCommitTimestamp, RESTART_EPOCH, 3, 0);
-    GroupState state =
-        GroupState.fromCopy(
-            new StateCopier.Copy(copy, reservations), LedgerAssignment.getDefaultInstance());
-    Journal.formatAfter(directory, state);
+    var state = new GroupState();
+    state.finishCopy(
+        new StateCopier.Copy(BLOCKS.get(2).getPosition(), maxCommitTimestamp, RESTART_EPOCH, 3, 0, reservations),
+        LedgerAssignment.getDefaultInstance(), LedgerRecovery.getDefaultInstance());
+Journal.formatAfter(directory, state);
     new SnapshotFile(directory).writeState(state, List.of());
     ledger = createLedger();
     ledger.onPositionVerified(RESTART_EPOCH);

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.ledger;
 
-import dev.fenceline.cli.Failures;
+import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.ReplicatedShardState;
@@ -13,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,17 +36,11 @@ final class CopyStateCommand implements Callable<Integer> {
     ClusterDirectory directory = options.openDirectory();
     try (var _ = options.lockShard(directory)) {
       for (int group : options.groups) {
-        try {
-          copyGroup(directory, group);
-        } catch (OutOfMemoryError | CompletionException failure) {
-          if (!(Failures.unwrapFailure(failure) instanceof OutOfMemoryError)) {
-            throw failure;
-          }
-          throw new IOException(
-              "the state of group=%d is too large for a heap of %d MiB, and the shard's data of that group is unchanged. Repeat the command with a larger -Xmx in FENCELINE_JAVA_OPTIONS"
-                  .formatted(group, Runtime.getRuntime().maxMemory() >> 20));
+        LedgerDirectory ledgerDirectory = options.openLedgerDirectory(directory);
+        try (GroupState state = ledgerDirectory.createCopyStore(group)) {
+          copyGroup(directory, ledgerDirectory, group, state);
         }
-      }
+}
     }
     spec.commandLine()
         .getErr()
@@ -58,7 +52,7 @@ final class CopyStateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void copyGroup(ClusterDirectory directory, int group) throws IOException {
+  private void copyGroup(ClusterDirectory directory, LedgerDirectory ledgerDirectory, int group, GroupState state) throws IOException {
     List<Outage> outageChanges = options.listOutageChanges(directory, group);
     StateCopier.Copy copy =
         NettyClients.readState(
@@ -66,17 +60,14 @@ final class CopyStateCommand implements Callable<Integer> {
             options.getShard(),
             group,
             REQUEST_TIMEOUT,
-            /* isForShard= */ true);
+            /* isForShard= */ true, state);
     Optional<FailoverResult> replicated;
     try (var consumer = NettyClients.openConsumer(directory, options.getShard(), _ -> {})) {
       replicated = ReplicatedShardState.readState(directory.getConfig(), consumer, group);
     }
     options.checkOutagesKnown(group, replicated);
     List<Outage> outages =
-        options
-            .openLedgerDirectory(directory)
-            .installCopy(
-                copy,
+        ledgerDirectory.installCopy(copy, state,
                 outageChanges,
                 replicated.orElse(FailoverResult.getDefaultInstance()).getState());
     spec.commandLine()
@@ -86,8 +77,8 @@ final class CopyStateCommand implements Callable<Integer> {
                 Json.MAPPER
                     .createObjectNode()
                     .put("group", group)
-                    .put("sequence", copy.state().position().getSequence())
-                    .put("resource_count", copy.state().resources().size())
+                    .put("sequence", copy.position().getSequence())
+                    .put("resource_count", state.getResourceCount())
                     .put("outage_count", outages.size()),
                 outages));
   }

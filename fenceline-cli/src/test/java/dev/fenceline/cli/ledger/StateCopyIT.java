@@ -1,5 +1,7 @@
 package dev.fenceline.cli.ledger;
 
+import dev.fenceline.ledger.storage.SnapshotFile;
+import dev.fenceline.ledger.state.GroupState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,7 +14,6 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ledger.LedgerClient;
-import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -24,7 +25,6 @@ import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
-import java.nio.BufferOverflowException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,11 +36,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ledger shard that is added after the group has pruned its first blocks. */
 class StateCopyIT {
-  private static final String HEAP_ERROR = "the state of group=0 is too large for a heap of";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String ZONE = "T01/quay";
   private static final String BERTH = ZONE + "/berth";
@@ -167,29 +165,21 @@ class StateCopyIT {
   }
 
   @Test
-  void reportsAStateThatExceedsTheHeapAndKeepsTheShardsData() throws Exception {
-    CommandResult result = copyStateThatExceedsTheHeap();
-
-    assertThat(result.exitCode()).as(result.output()).isOne();
-    assertThat(result.output()).contains(HEAP_ERROR);
-    assertThat(new LedgerDirectory(ClusterDirectory.open(root), SHARD).isUnused()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The copy holds every lease in the heap",
-      withExceptions = BufferOverflowException.class)
   void copiesAStateThatExceedsTheHeap() throws Exception {
     CommandResult result = copyStateThatExceedsTheHeap();
 
-    // No other failure of the test or its setup has this type.
-    if (result.output().contains(HEAP_ERROR)) {
-      throw new BufferOverflowException();
-    }
     assertThat(result.exitCode()).as(result.output()).isZero();
+    try (var state = new GroupState()) {
+      new SnapshotFile(ClusterDirectory.open(root).getDataDirectory(SHARD).resolve("group-0")).readState(state);
+      assertThat(state.getResourceCount()).isEqualTo(30);
+      for (int index = 0; index < 30; index++) {
+        var query = ResourceQuery.newBuilder().setResource(BERTH + index).setTo(Long.MAX_VALUE).setLeaseLimit(10_000);
+        assertThat(state.answerQuery(query.build()).getLeasesCount()).isEqualTo(5_000);
+      }
+    }
   }
 
-  private CommandResult copyStateThatExceedsTheHeap() throws Exception {
+private CommandResult copyStateThatExceedsTheHeap() throws Exception {
     try (LocalCluster cluster =
             LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L));
         FencelineClient client =

@@ -1,5 +1,6 @@
 package dev.fenceline.client.delivery;
 
+import dev.fenceline.client.stream.HeapCopyStore;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.protocol.Principal;
@@ -39,7 +40,7 @@ public record StateCopy(
    */
   public static StateCopy readState(
       Path directory, Principal principal, int group, Duration timeout) {
-    return NettyClients.readState(directory, principal, group, timeout, /* isForShard= */ false)
-        .state();
+    var store = new HeapCopyStore(Runtime.getRuntime().maxMemory() / 2);
+ return store.createState(NettyClients.readState(directory, principal, group, timeout, /* isForShard= */ false, store));
   }
 }

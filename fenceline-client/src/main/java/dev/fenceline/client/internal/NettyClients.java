@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal;
 
+import dev.fenceline.client.stream.CopyStore;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.delivery.ClaimedCommand;
@@ -165,11 +166,11 @@ public final class NettyClients {
    * @param isForShard as in {@link StateCopier}
    */
   public static StateCopier.Copy readState(
-      Path root, Principal principal, int group, Duration timeout, boolean isForShard) {
+      Path root, Principal principal, int group, Duration timeout, boolean isForShard, CopyStore store) {
     try (FencelineClient client =
             openClient(root, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
         EffectConsumer consumer = EffectConsumer.open(root, principal)) {
-      return new StateCopier(consumer, client, group, timeout, isForShard).copyState();
+      return new StateCopier(consumer, client, group, timeout, isForShard, store).copyState();
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.fenceline.client.stream;
 
+import java.util.HashMap;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.ResourceState;
@@ -29,18 +32,11 @@ import dev.fenceline.protocol.wire.RestoredReservations;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,60 +46,16 @@ import org.jspecify.annotations.Nullable;
 public final class StateCopier {
   private static final int CONCURRENT_READ_COUNT = 16;
 
-  /** The heap of a copied resource and of a lease, without the name and the holder. */
-  private static final int RESOURCE_BYTES = 256;
+  private record PageRead(String resource, CompletableFuture<Answer> answer) {}
 
-  private static final int LEASE_BYTES = 128;
-
-  /** The heap of a page and of its applied records, for each serialized byte. */
-  private static final int PAGE_EXPANSION = 4;
-
-  private static final Comparator<TimeWindow> WINDOW_ORDER =
-      Comparator.comparingLong(TimeWindow::start).thenComparingLong(TimeWindow::end);
-
-  private static final class CopiedResource {
-    final NavigableMap<Long, ResourceState.Lease> leasesByStart = new TreeMap<>();
-
-    final Set<TimeWindow> blockedWindows = new TreeSet<>(WINDOW_ORDER);
-
-    /** The version at which {@code balance} was read. */
-    long readVersion;
-
-    long version;
-    long balance;
-
-    /**
-     * Effects on leases and windows are idempotent, so they apply whichever version each page was
-     * read at.
-     */
-    void replayEffect(DeliveredEffect delivered) {
-      version = Math.max(version, delivered.version());
-      if (delivered.effect() instanceof Effect.AcquireLease lease) {
-        leasesByStart.put(
-            lease.start(), new ResourceState.Lease(lease.start(), lease.end(), lease.holder()));
-      } else if (delivered.effect() instanceof Effect.ReleaseLease release) {
-        leasesByStart.remove(release.start());
-      } else if (delivered.effect() instanceof Effect.BlockResource block) {
-        blockedWindows.add(new TimeWindow(block.start(), block.end()));
-      } else if (delivered.effect() instanceof Effect.UnblockResource unblock) {
-        blockedWindows.remove(new TimeWindow(unblock.start(), unblock.end()));
-      } else if (delivered.effect() instanceof Effect.PostLedgerLine line
-          && delivered.version() > readVersion) {
-        balance += line.amount();
-      }
-    }
-  }
-
-  private final EffectConsumer consumer;
+private final EffectConsumer consumer;
   private final FencelineClient client;
   private final int group;
   private final Duration timeout;
   private final boolean isForShard;
-  private final Map<String, CopiedResource> resources = new TreeMap<>();
-  private final List<ZoneMoveStatus> importedPages = new ArrayList<>();
-  private final AtomicLong heapBytes = new AtomicLong();
+  private final CopyStore store;
 
-  /**
+/**
    * @param isForShard whether the reader accepts a provisional bound, which it raises by each
    *     receipt, and the pages of an open move
    */
@@ -112,7 +64,8 @@ public final class StateCopier {
       FencelineClient client,
       int group,
       Duration timeout,
-      boolean isForShard) {
+      boolean isForShard, CopyStore store) {
+ this.store = store;
     this.consumer = consumer;
     this.client = client;
     this.group = group;
@@ -121,25 +74,23 @@ public final class StateCopier {
   }
 
   /**
-   * A copy, and what a reader of a provisional bound needs beside it.
+   * What a copy has beside its store. {@link StateCopy} describes the other components.
    *
-   * @param reservations those that can commit above the bound; empty before rules version 4
-   * @param importedPages the results so far with a page of an open move into the group
+   * @param reservations those that can commit above a provisional bound; empty before rules version 4
    */
   public record Copy(
-      StateCopy state,
-      Optional<RestoredReservations> reservations,
-      List<ZoneMoveStatus> importedPages) {
-    public Copy(StateCopy state, Optional<RestoredReservations> reservations) {
-      this(state, reservations, List.of());
-    }
-  }
+      Position position,
+      long maxCommitTimestamp,
+      long restartEpoch,
+      long maxRestoredTimestamp,
+      int activatedMoveId,
+      Optional<RestoredReservations> reservations) {}
 
-  public Copy copyState() {
+public Copy copyState() {
     if (consumer.readCertifiedHead(group, timeout).join().getSequence() == 0) {
       // Until its first block, a group has rules version 1, which refuses the queries below.
       return new Copy(
-          new StateCopy(Position.createStart(group), List.of(), 0, 0, 0, 0), Optional.empty());
+          Position.createStart(group), 0, 0, 0, 0, Optional.empty());
     }
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
@@ -151,15 +102,8 @@ public final class StateCopier {
     for (List<String> names = listResources("", importingMoveId);
         !names.isEmpty();
         names = listResources(names.get(names.size() - 1), importingMoveId)) {
-      for (int index = 0; index < names.size(); index += CONCURRENT_READ_COUNT) {
-        names.stream()
-            .skip(index)
-            .limit(CONCURRENT_READ_COUNT)
-            .map(name -> readResource(name, getResource(name), Long.MIN_VALUE))
-            .toList()
-            .forEach(CompletableFuture::join);
-      }
-    }
+      readResources(names);
+}
     Position end =
         BoundedStream.deliverThrough(
             consumer,
@@ -174,30 +118,12 @@ public final class StateCopier {
           new DeliveryException(
               DeliveryException.Code.UNAVAILABLE, group, "the group was restored during the copy"));
     }
-    List<ResourceState> states = new ArrayList<>();
-    resources.forEach(
-        (name, resource) ->
-            states.add(
-                new ResourceState(
-                    name,
-                    resource.version,
-                    resource.balance,
-                    List.copyOf(resource.leasesByStart.values()),
-                    false,
-                    List.copyOf(resource.blockedWindows),
-                    Optional.empty())));
-    return new Copy(
-        new StateCopy(
-            end,
-            List.copyOf(states),
-            time.getTimestamp(),
+    return new Copy(end,time.getTimestamp(),
             restartEpoch,
             getMaxRestoredTimestamp(group, time),
-            activatedMoveId),
-        time.hasRestoredReservations()
+            activatedMoveId, time.hasRestoredReservations()
             ? Optional.of(time.getRestoredReservations())
-            : Optional.empty(),
-        List.copyOf(importedPages));
+            : Optional.empty());
   }
 
   /** Returns the move whose pages the copy includes, if the group has yet to activate one. */
@@ -235,9 +161,8 @@ public final class StateCopier {
   private void collectPages(DeliveredBlock block, int moveId) {
     for (ZoneMoveStatus status : listMoveResults(block)) {
       if (status.hasImportedPage() && status.getMoveId() == moveId) {
-        reserveHeap((long) status.getSerializedSize() * PAGE_EXPANSION);
-        importedPages.add(status);
-      }
+        store.addImportedPage(status);
+}
     }
   }
 
@@ -291,45 +216,38 @@ public final class StateCopier {
     return Query.newBuilder().setResource(page).setIgnoresReservations(true);
   }
 
-  private CompletableFuture<Void> readResource(String name, CopiedResource resource, long from) {
-    return runQuery(createPageQuery(name, from))
-        .thenCompose(
-            answer -> {
-              ResourceAnswer page = answer.getResource();
-              reserveHeap(
-                  RESOURCE_BYTES
-                      + name.length()
-                      + page.getSerializedSize()
-                      + (long) (page.getLeasesCount() + page.getBlockedWindowsCount())
-                          * LEASE_BYTES);
-              resource.readVersion = page.getVersion();
-              resource.version = page.getVersion();
-              resource.balance = page.getBalance();
-              for (BlockedWindow window : page.getBlockedWindowsList()) {
-                resource.blockedWindows.add(new TimeWindow(window.getStart(), window.getEnd()));
-              }
-              for (LeaseRecord lease : page.getLeasesList()) {
-                resource.leasesByStart.put(
-                    lease.getStart(),
-                    new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()));
-              }
-              return page.getHasMoreLeases()
-                  ? readResource(name, resource, page.getLeases(page.getLeasesCount() - 1).getEnd())
-                  : CompletableFuture.completedFuture(null);
-            });
-  }
-
-  /** Fails before the heap is full, which would end the event loops and leave the reads pending. */
-  private void reserveHeap(long byteCount) {
-    long maxBytes = Runtime.getRuntime().maxMemory() / 2;
-    if (heapBytes.addAndGet(byteCount) > maxBytes) {
-      throw new OutOfMemoryError(
-          "the state of group=%d needs more than %d bytes, which is half of the heap limit"
-              .formatted(group, maxBytes));
+  private void readResources(List<String> names) {
+    Deque<String> unreadNames = new ArrayDeque<>(names);
+    Deque<PageRead> reads = new ArrayDeque<>();
+    while (!unreadNames.isEmpty() || !reads.isEmpty()) {
+      if (reads.size() < CONCURRENT_READ_COUNT && !unreadNames.isEmpty()) {
+        reads.add(startRead(unreadNames.remove(), Long.MIN_VALUE));
+        continue;
+      }
+      PageRead read = reads.remove();
+      ResourceAnswer page = read.answer().join().getResource();
+      if (page.getHasMoreLeases()) {
+        reads.add(startRead(read.resource(), page.getLeases(page.getLeasesCount() - 1).getEnd()));
+      }
+      storePage(store.openResource(read.resource()), page);
     }
   }
 
-  private void replayDelivery(Delivery delivery, int importingMoveId) {
+  private PageRead startRead(String resource, long from) {
+    return new PageRead(resource, runQuery(createPageQuery(resource, from)));
+  }
+
+  private static void storePage(CopyStore.Resource resource, ResourceAnswer page) {
+    resource.setState(page.getVersion(), page.getBalance());
+    for (BlockedWindow window : page.getBlockedWindowsList()) {
+      resource.setBlocked(new TimeWindow(window.getStart(), window.getEnd()), true);
+    }
+    for (LeaseRecord lease : page.getLeasesList()) {
+      resource.putLease(new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()));
+    }
+  }
+
+private void replayDelivery(Delivery delivery, int importingMoveId) {
     for (DeliveredBlock block : delivery.blocks()) {
       if (listMoveResults(block).stream()
           .anyMatch(
@@ -344,18 +262,37 @@ public final class StateCopier {
       }
       collectPages(block, importingMoveId);
     }
-    for (DeliveredBranch branch : delivery.listBranches()) {
-      branch
-          .effects()
-          .forEach(effect -> getResource(effect.effect().resource()).replayEffect(effect));
+    delivery.listBranches().forEach(this::replayBranch);
+  }
+
+  /**
+   * Effects on leases and windows are idempotent, so they apply whichever version each page was
+   * read at. A line applies only if the balance is from an earlier version.
+   */
+  private void replayBranch(DeliveredBranch branch) {
+    Map<String, Long> earlierVersions = new HashMap<>();
+    for (DeliveredEffect delivered : branch.effects()) {
+      String name = delivered.effect().resource();
+      CopyStore.Resource resource = store.openResource(name);
+      long earlierVersion = earlierVersions.computeIfAbsent(name, unused -> resource.getVersion());
+      long balance = resource.getBalance();
+      Effect effect = delivered.effect();
+      if (effect instanceof Effect.AcquireLease lease) {
+        resource.putLease(new ResourceState.Lease(lease.start(), lease.end(), lease.holder()));
+      } else if (effect instanceof Effect.ReleaseLease release) {
+        resource.removeLease(release.start());
+      } else if (effect instanceof Effect.BlockResource block) {
+        resource.setBlocked(new TimeWindow(block.start(), block.end()), true);
+      } else if (effect instanceof Effect.UnblockResource unblock) {
+        resource.setBlocked(new TimeWindow(unblock.start(), unblock.end()), false);
+      } else if (effect instanceof Effect.PostLedgerLine line && delivered.version() > earlierVersion) {
+        balance += line.amount();
+      }
+resource.setState(Math.max(resource.getVersion(), delivered.version()), balance);
     }
   }
 
-  private CopiedResource getResource(String name) {
-    return resources.computeIfAbsent(name, unused -> new CopiedResource());
-  }
-
-  private List<String> listResources(String afterName, int importingMoveId) {
+private List<String> listResources(String afterName, int importingMoveId) {
     return runQuery(
             Query.newBuilder()
                 .setResourceList(

@@ -1,5 +1,6 @@
 package dev.fenceline.client.stream;
 
+import dev.fenceline.client.ResourceState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,5 +19,14 @@ class StateCopierTest {
 
     time.setMaxRestoredTimestamp(5);
     assertThat(StateCopier.getMaxRestoredTimestamp(0, time.build())).isEqualTo(5);
+  }
+
+@Test
+  void failsAnApplicationsCopyBeforeItFillsTheHeap() {
+    CopyStore.Resource resource = new HeapCopyStore(1_000).openResource("T01/z0/berth");
+    resource.putLease(new ResourceState.Lease(0, 1, "h".repeat(128)));
+
+    assertThatThrownBy(() -> resource.putLease(new ResourceState.Lease(1, 2, "h".repeat(128))))
+        .hasCauseInstanceOf(OutOfMemoryError.class);
   }
 }

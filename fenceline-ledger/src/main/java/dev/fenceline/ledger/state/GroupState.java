@@ -1,8 +1,8 @@
 package dev.fenceline.ledger.state;
 
+import dev.fenceline.client.stream.CopyStore;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.Position;
-import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.client.stream.StateCopier;
@@ -49,7 +49,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The service's state for one group: a deterministic function of the journal's entries. */
-public final class GroupState implements AutoCloseable {
+public final class GroupState implements CopyStore, AutoCloseable {
   private record BlockBranch(long sequence, Applied applied) {}
 
   private static final int MAX_VIOLATION_MESSAGES = 16;
@@ -85,27 +85,31 @@ public final class GroupState implements AutoCloseable {
     this.resources = new ResourceTable(resourceMap);
   }
 
-  /** Starts at {@code copy}. The state of each command that it may include is unknown. */
-  public static GroupState fromCopy(StateCopier.Copy source, LedgerAssignment assignment) {
-    return fromCopy(source, assignment, LedgerRecovery.getDefaultInstance());
+  @Override
+  public CopyStore.Resource openResource(String name) {
+    return resources.openCopiedResource(name);
   }
 
-  /** Adds {@code inherited}, which has no other field than the results of another shard. */
-  public static GroupState fromCopy(
-      StateCopier.Copy source, LedgerAssignment assignment, LedgerRecovery inherited) {
-    StateCopy copy = source.state();
-    GroupState state = new GroupState();
-    state.status.setAssignment(assignment);
-    copy.resources().forEach(state.resources::addCopiedResource);
-    state.status.setSequence(copy.position().getSequence()).setPosition(copy.position().toString());
+  @Override
+  public void addImportedPage(ZoneMoveStatus page) {
+    ZoneImports.applyStatus(page, status.getZoneImportBuilder(), resources, this::addViolation);
+  }
+
+  public int getResourceCount() {
+    return resourceMap.getResourceCount();
+  }
+
+  /**
+   * Starts at {@code copy}, whose store this is. The state of each command that it may include is
+   * unknown. {@code inherited} has no other field than the results of another shard.
+   */
+  public void finishCopy(StateCopier.Copy copy, LedgerAssignment assignment, LedgerRecovery inherited) {
+    status.setAssignment(assignment);
+    status.setSequence(copy.position().getSequence()).setPosition(copy.position().toString());
     if (copy.activatedMoveId() > 0) {
-      state.status.getZoneImportBuilder().setActivatedMoveId(copy.activatedMoveId());
+      status.getZoneImportBuilder().setActivatedMoveId(copy.activatedMoveId());
     }
-    for (ZoneMoveStatus page : source.importedPages()) {
-      ZoneImports.applyStatus(
-          page, state.status.getZoneImportBuilder(), state.resources, state::addViolation);
-    }
-    state.recoveries.addRecovery(
+    recoveries.addRecovery(
         inherited.toBuilder()
             .setThroughSequence(copy.position().getSequence())
             .setSkipsCommands(true)
@@ -114,17 +118,16 @@ public final class GroupState implements AutoCloseable {
             .build());
     if (copy.restartEpoch() > 0) {
       // A reservation of the backup can apply after the copy, although its commands have run.
-      state.status.setUnverifiedRestore(
+      status.setUnverifiedRestore(
           UnverifiedRestore.newBuilder()
               .setRestartEpoch(copy.restartEpoch())
               .setResumeTimestamp(copy.maxRestoredTimestamp())
               .setSkipsCommands(true));
-      source.reservations().ifPresent(state.status.getUnverifiedRestoreBuilder()::setReservations);
+      copy.reservations().ifPresent(status.getUnverifiedRestoreBuilder()::setReservations);
     }
-    return state;
   }
 
-  /** Applies an entry, and returns it with its branch id prefixes and refusals filled in. */
+/** Applies an entry, and returns it with its branch id prefixes and refusals filled in. */
   public LedgerEntry applyEntry(LedgerEntry entry) {
     status.setUptimeUs(entry.getUptimeUs());
     if (entry.hasAssignment()) {

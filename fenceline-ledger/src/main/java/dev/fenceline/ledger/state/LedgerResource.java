@@ -1,5 +1,6 @@
 package dev.fenceline.ledger.state;
 
+import java.util.Collections;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.BlockedWindow;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One resource's version, balance and leases, as its delivered effects determine them. */
@@ -24,7 +24,9 @@ public final class LedgerResource {
   /** Set in a stored version if {@link #importNumber} follows it. */
   private static final long HAS_IMPORT_NUMBER = 1L << 62;
 
-  private final String name;
+  private static final Comparator<BlockedWindow> WINDOW_ORDER = Comparator.comparingLong(BlockedWindow::getStart).thenComparingLong(BlockedWindow::getEnd);
+
+ private final String name;
   private final int index;
   final LeaseCalendar calendar;
   long version;
@@ -113,17 +115,21 @@ public final class LedgerResource {
   /** Adds or removes a blocked window, and returns whether that has changed anything. */
   boolean setBlocked(long start, long end, boolean isBlocked) {
     BlockedWindow window = BlockedWindow.newBuilder().setStart(start).setEnd(end).build();
-    var windows =
-        new TreeSet<>(
-            Comparator.comparingLong(BlockedWindow::getStart)
-                .thenComparingLong(BlockedWindow::getEnd));
-    windows.addAll(blockedWindows);
-    boolean isChanged = isBlocked ? windows.add(window) : windows.remove(window);
+    int index = Collections.binarySearch(blockedWindows, window, WINDOW_ORDER);
+    if (isBlocked == (index >= 0)) {
+      return false;
+    }
+    List<BlockedWindow> windows = new ArrayList<>(blockedWindows);
+    if (isBlocked) {
+      windows.add(-index - 1, window);
+    } else {
+      windows.remove(index);
+    }
     blockedWindows = List.copyOf(windows);
-    return isChanged;
+    return true;
   }
 
-  void clearBlockedWindows() {
+void clearBlockedWindows() {
     blockedWindows = List.of();
   }
 

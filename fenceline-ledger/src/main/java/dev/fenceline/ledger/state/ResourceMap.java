@@ -48,7 +48,11 @@ public final class ResourceMap implements AutoCloseable {
     this.leaseCache = new LeaseCache(maxHeapCount * LEASE_BYTES_PER_RESOURCE, this::openDatabase);
   }
 
-  int getHeapCount() {
+  int getResourceCount() {
+ return resourceCount;
+ }
+
+ int getHeapCount() {
     return heapResources.size();
   }
 

@@ -1,12 +1,10 @@
 package dev.fenceline.ledger.state;
 
-import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.delivery.ZoneRecordPage;
 import dev.fenceline.client.stream.AppliedCursor;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,24 +84,13 @@ public final class ResourceTable {
     return effectCount;
   }
 
-  void addCopiedResource(ResourceState state) {
-    LedgerResource resource = resources.openResource(state.resource());
-    resource.version = state.version();
-    resource.balance = state.balance();
-    state
-        .blockedWindows()
-        .forEach(window -> resource.setBlocked(window.start(), window.end(), true));
-    for (ResourceState.Lease lease : state.leases()) {
-      byte[] holder = lease.holder().getBytes(StandardCharsets.UTF_8);
-      if (!resource.calendar.addLease(lease.start(), lease.end(), holder, 0, holder.length)) {
-        throw new IllegalArgumentException(
-            "the copy of %s has a double booking at start=%d"
-                .formatted(Names.quote(state.resource()), lease.start()));
-      }
-    }
+  /** Returns a resource that the caller may change until its next call of this table. */
+  CopiedResource openCopiedResource(String name) {
+    resources.evictResources(this::removeRecentResource);
+    return new CopiedResource(resources.openResource(name));
   }
 
-  /**
+/**
    * Empties the resources of an import that was never activated. A restore of its source can have
    * lost some of them, so that no later import replaces those.
    */
@@ -120,33 +107,25 @@ public final class ResourceTable {
 
   /** The first record of each import replaces what an earlier copy has left of the resource. */
   void importResource(ZoneRecordPage.ResourceRecord imported, int importNumber) {
-    LedgerResource resource = resources.openResource(imported.resource());
+ CopiedResource copy = openCopiedResource(imported.resource());
+ LedgerResource resource = copy.resource();
     if (resource.importNumber != importNumber) {
       resource.importNumber = importNumber;
       resource.removeLeases(Long.MIN_VALUE, Long.MAX_VALUE);
     }
-    resource.version = imported.version();
-    resource.balance = imported.balance();
+    copy.setState(imported.version(), imported.balance());
     resource.clearBlockedWindows();
-    imported
-        .blockedWindows()
-        .forEach(window -> resource.setBlocked(window.start(), window.end(), true));
+    imported.blockedWindows().forEach(window -> copy.setBlocked(window, true));
     for (ZoneRecordPage.LeaseChange change : imported.leaseChanges()) {
-      ResourceState.Lease lease = change.lease();
       if (change.isDeleted()) {
-        resource.calendar.listLeases(lease.start(), lease.start() + 1, 1).stream()
-            .filter(stored -> stored.getStart() == lease.start())
-            .forEach(stored -> resource.removeLeases(stored.getStart(), stored.getEnd()));
+        copy.removeLease(change.lease().start());
       } else {
-        byte[] holder = lease.holder().getBytes(StandardCharsets.UTF_8);
-        resource.removeLeases(lease.start(), lease.end());
-        resource.calendar.addLease(lease.start(), lease.end(), holder, 0, holder.length);
+        copy.putLease(change.lease());
       }
     }
-    resources.evictResources(this::removeRecentResource);
   }
 
-  private LedgerResource openResource(EffectCursor cursor) {
+private LedgerResource openResource(EffectCursor cursor) {
     int slot = (int) cursor.getResourceHash() & (recentResources.length - 1);
     LedgerResource resource = recentResources[slot];
     if (resource == null || !resource.isNamedBy(cursor)) {
