@@ -11,7 +11,9 @@ import java.util.Optional;
  */
 public record SnapshotPage<T>(List<T> items, Optional<String> nextPageToken) {
   /**
-   * A page ends with the resource that reaches this many leases and blocked windows. A lease counts for more if its holder exceeds 16 bytes: up to 3.4 times as much, and more for control characters.
+   * A page ends with the resource that reaches this many leases and blocked windows. A lease counts
+   * for more if its holder exceeds 16 bytes: up to 3.4 times as much, and more for control
+   * characters.
    */
   public static final int TARGET_LEASES = 50_000;
 

@@ -1,7 +1,5 @@
 package dev.fenceline.engine;
 
-import java.util.stream.Gatherers;
-import java.util.function.LongFunction;
 import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static dev.fenceline.engine.TestCluster.releaseLease;
@@ -42,6 +40,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -330,7 +330,10 @@ class ResourceScanTest {
     ScanAnswer answer = null;
     for (int step = 0; answer == null; step++) {
       if (step % 2 == 0) {
-        cluster.commitEffects(releaseLease(BERTH, 5_000), acquireLease(BERTH, 5_000, 5_001), releaseLease(BERTH, step));
+        cluster.commitEffects(
+            releaseLease(BERTH, 5_000),
+            acquireLease(BERTH, 5_000, 5_001),
+            releaseLease(BERTH, step));
       }
       answer = getGroup(0).engine.runScanStep(scan);
     }

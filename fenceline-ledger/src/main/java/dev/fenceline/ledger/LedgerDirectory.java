@@ -1,10 +1,10 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.ledger.state.ResourceMap;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.ledger.state.Recoveries;
+import dev.fenceline.ledger.state.ResourceMap;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.ledger.storage.SnapshotFile;
 import dev.fenceline.protocol.Principal;
@@ -285,11 +285,15 @@ public final class LedgerDirectory {
     }
   }
 
-  /** Returns an empty state for a copy of {@code group}, which keeps on disk what exceeds its heap. */
+  /**
+   * Returns an empty state for a copy of {@code group}, which keeps on disk what exceeds its heap.
+   */
   public GroupState createCopyStore(int group) throws IOException {
     createRoot();
     return new GroupState(
-        new ResourceMap(new GroupLedger.Options(Duration.ZERO).maxHeapResources(), root.resolve("copy-of-group-" + group)));
+        new ResourceMap(
+            new GroupLedger.Options(Duration.ZERO).maxHeapResources(),
+            root.resolve("copy-of-group-" + group)));
   }
 
   /**
@@ -304,16 +308,15 @@ public final class LedgerDirectory {
     int group = position.getGroup();
     Path directory = getGroupDirectory(group);
     Path replacement = createSiblingPath(directory, "new");
-if (replicated.getRestartEpoch() > copy.restartEpoch()) {
+    if (replicated.getRestartEpoch() > copy.restartEpoch()) {
       throw new IOException("group=" + group + " was restored during the copy; repeat the command");
     }
     long throughSequence = extendSkip(group, position.getSequence(), replicated);
-    List<LedgerResultsPage> pages =
-        readResults(group, copy.restartEpoch(), throughSequence);
+    List<LedgerResultsPage> pages = readResults(group, copy.restartEpoch(), throughSequence);
     state.finishCopy(
-            copy,
-            GroupAssignments.getAssignment(config, principal, group),
-            startRecovery(pages).build());
+        copy,
+        GroupAssignments.getAssignment(config, principal, group),
+        startRecovery(pages).build());
     pages.forEach(page -> state.inheritRefusals(page.getPackedRefusals()));
     if (throughSequence > position.getSequence()) {
       state.applyEntry(
@@ -330,7 +333,9 @@ if (replicated.getRestartEpoch() > copy.restartEpoch()) {
     checkOutageSize(group, kept, outageChanges);
     Stream.concat(kept.stream(), outageChanges.stream())
         .forEach(outage -> state.applyEntry(LedgerEntry.newBuilder().setOutage(outage).build()));
-    try (GroupState snapshot = state.createCopy()) { Journal.formatAfter(replacement, state); new SnapshotFile(replacement).writeState(snapshot, List.of());
+    try (GroupState snapshot = state.createCopy()) {
+      Journal.formatAfter(replacement, state);
+      new SnapshotFile(replacement).writeState(snapshot, List.of());
     } catch (IOException exception) {
       deleteGroupDirectory(replacement);
       throw exception;

@@ -1,12 +1,12 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.ledger.state.GroupState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.ClusterGenerator;
@@ -35,8 +35,7 @@ final class LedgerDirectoryTest {
       LedgerRecovery.newBuilder().setThroughSequence(9).setEndEpoch(1).build();
 
   private static final StateCopier.Copy COPY =
-      new StateCopier.Copy(
-          new Position(0, 9, 0, ""), 1, 0, 0, 0, Optional.empty());
+      new StateCopier.Copy(new Position(0, 9, 0, ""), 1, 0, 0, 0, Optional.empty());
   private static final long RESTART_EPOCH = 1_000;
 
   private LedgerDirectory ledgerDirectory;
@@ -143,9 +142,7 @@ final class LedgerDirectoryTest {
   void adoptsTheOutagesOfARestoredGroupOnlyIfTheJournalPrecedesThem(
       long journalEpoch, int expectedOutageCount) throws IOException {
     var position = new Position(0, 300, journalEpoch, "");
-    installCopy(
-        new StateCopier.Copy(position, 1, 0, 0, 0, Optional.empty()),
-        List.of());
+    installCopy(new StateCopier.Copy(position, 1, 0, 0, 0, Optional.empty()), List.of());
     FailoverState.Builder replicated = FailoverState.newBuilder().setRestartEpoch(RESTART_EPOCH);
     replicated
         .getOutagesBuilder()
@@ -218,7 +215,7 @@ final class LedgerDirectoryTest {
     }
   }
 
-private void installCopy(StateCopier.Copy copy, List<Outage> outageChanges) throws IOException {
+  private void installCopy(StateCopier.Copy copy, List<Outage> outageChanges) throws IOException {
     try (GroupState state = ledgerDirectory.createCopyStore(0)) {
       ledgerDirectory.installCopy(copy, state, outageChanges, FailoverState.getDefaultInstance());
     }

@@ -1,6 +1,5 @@
 package dev.fenceline.ledger;
 
-import dev.fenceline.ledger.state.GroupState;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_EXECUTED;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_REFUSED;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_UNKNOWN;
@@ -13,6 +12,7 @@ import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.ledger.LedgerDirectory.RecoveryRequest;
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterDirectory;
@@ -169,12 +169,14 @@ final class ReplacedStandbyTest {
       return;
     }
     long version = expectedStates.keySet().stream().filter(block -> block <= sequence).count();
-    var copy = new StateCopier.Copy(blocks.get(sequence - 1).getPosition(), sequence, 0, 0, 0, Optional.empty());
+    var copy =
+        new StateCopier.Copy(
+            blocks.get(sequence - 1).getPosition(), sequence, 0, 0, 0, Optional.empty());
     try (GroupState state = openDirectory(shard).createCopyStore(0)) {
       state.openResource(CRANE).setState(version, 0);
       openDirectory(shard).installCopy(copy, state, List.of(), replicated);
     }
-}
+  }
 
   private LedgerDirectory openDirectory(int shard) {
     return new LedgerDirectory(

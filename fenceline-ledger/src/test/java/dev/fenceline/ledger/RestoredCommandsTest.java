@@ -561,9 +561,11 @@ final class RestoredCommandsTest {
     directory = directory.resolveSibling("copy");
     var state = new GroupState();
     state.finishCopy(
-        new StateCopier.Copy(BLOCKS.get(2).getPosition(), maxCommitTimestamp, RESTART_EPOCH, 3, 0, reservations),
-        LedgerAssignment.getDefaultInstance(), LedgerRecovery.getDefaultInstance());
-Journal.formatAfter(directory, state);
+        new StateCopier.Copy(
+            BLOCKS.get(2).getPosition(), maxCommitTimestamp, RESTART_EPOCH, 3, 0, reservations),
+        LedgerAssignment.getDefaultInstance(),
+        LedgerRecovery.getDefaultInstance());
+    Journal.formatAfter(directory, state);
     new SnapshotFile(directory).writeState(state, List.of());
     ledger = createLedger();
     ledger.onPositionVerified(RESTART_EPOCH);

@@ -1,10 +1,10 @@
 package dev.fenceline.cli.ledger;
 
-import dev.fenceline.ledger.state.GroupState;
-import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.client.internal.NettyClients;
 import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.ledger.LedgerDirectory;
 import dev.fenceline.ledger.ReplicatedShardState;
+import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.json.Json;
 import dev.fenceline.protocol.wire.FailoverResult;
@@ -40,7 +40,7 @@ final class CopyStateCommand implements Callable<Integer> {
         try (GroupState state = ledgerDirectory.createCopyStore(group)) {
           copyGroup(directory, ledgerDirectory, group, state);
         }
-}
+      }
     }
     spec.commandLine()
         .getErr()
@@ -52,7 +52,9 @@ final class CopyStateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void copyGroup(ClusterDirectory directory, LedgerDirectory ledgerDirectory, int group, GroupState state) throws IOException {
+  private void copyGroup(
+      ClusterDirectory directory, LedgerDirectory ledgerDirectory, int group, GroupState state)
+      throws IOException {
     List<Outage> outageChanges = options.listOutageChanges(directory, group);
     StateCopier.Copy copy =
         NettyClients.readState(
@@ -60,16 +62,19 @@ final class CopyStateCommand implements Callable<Integer> {
             options.getShard(),
             group,
             REQUEST_TIMEOUT,
-            /* isForShard= */ true, state);
+            /* isForShard= */ true,
+            state);
     Optional<FailoverResult> replicated;
     try (var consumer = NettyClients.openConsumer(directory, options.getShard(), _ -> {})) {
       replicated = ReplicatedShardState.readState(directory.getConfig(), consumer, group);
     }
     options.checkOutagesKnown(group, replicated);
     List<Outage> outages =
-        ledgerDirectory.installCopy(copy, state,
-                outageChanges,
-                replicated.orElse(FailoverResult.getDefaultInstance()).getState());
+        ledgerDirectory.installCopy(
+            copy,
+            state,
+            outageChanges,
+            replicated.orElse(FailoverResult.getDefaultInstance()).getState());
     spec.commandLine()
         .getOut()
         .println(

@@ -1,7 +1,5 @@
 package dev.fenceline.cli.ledger;
 
-import dev.fenceline.ledger.storage.SnapshotFile;
-import dev.fenceline.ledger.state.GroupState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +12,8 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.ledger.state.GroupState;
+import dev.fenceline.ledger.storage.SnapshotFile;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -170,16 +170,21 @@ class StateCopyIT {
 
     assertThat(result.exitCode()).as(result.output()).isZero();
     try (var state = new GroupState()) {
-      new SnapshotFile(ClusterDirectory.open(root).getDataDirectory(SHARD).resolve("group-0")).readState(state);
+      new SnapshotFile(ClusterDirectory.open(root).getDataDirectory(SHARD).resolve("group-0"))
+          .readState(state);
       assertThat(state.getResourceCount()).isEqualTo(30);
       for (int index = 0; index < 30; index++) {
-        var query = ResourceQuery.newBuilder().setResource(BERTH + index).setTo(Long.MAX_VALUE).setLeaseLimit(10_000);
+        var query =
+            ResourceQuery.newBuilder()
+                .setResource(BERTH + index)
+                .setTo(Long.MAX_VALUE)
+                .setLeaseLimit(10_000);
         assertThat(state.answerQuery(query.build()).getLeasesCount()).isEqualTo(5_000);
       }
     }
   }
 
-private CommandResult copyStateThatExceedsTheHeap() throws Exception {
+  private CommandResult copyStateThatExceedsTheHeap() throws Exception {
     try (LocalCluster cluster =
             LocalCluster.initialize(root, 1, 1, 1, Map.of(Setting.MIN_FREE_DISK_BYTES, 0L));
         FencelineClient client =

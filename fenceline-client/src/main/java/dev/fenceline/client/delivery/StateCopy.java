@@ -1,8 +1,8 @@
 package dev.fenceline.client.delivery;
 
-import dev.fenceline.client.stream.HeapCopyStore;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.client.stream.HeapCopyStore;
 import dev.fenceline.protocol.Principal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +41,8 @@ public record StateCopy(
   public static StateCopy readState(
       Path directory, Principal principal, int group, Duration timeout) {
     var store = new HeapCopyStore(Runtime.getRuntime().maxMemory() / 2);
- return store.createState(NettyClients.readState(directory, principal, group, timeout, /* isForShard= */ false, store));
+    return store.createState(
+        NettyClients.readState(
+            directory, principal, group, timeout, /* isForShard= */ false, store));
   }
 }

@@ -1,6 +1,5 @@
 package dev.fenceline.client.internal;
 
-import dev.fenceline.client.stream.CopyStore;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.delivery.ClaimedCommand;
@@ -11,6 +10,7 @@ import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.delivery.StateCopy;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.client.stream.CopyStore;
 import dev.fenceline.client.stream.ExecutorEndpoint;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamConsumer;
@@ -166,7 +166,12 @@ public final class NettyClients {
    * @param isForShard as in {@link StateCopier}
    */
   public static StateCopier.Copy readState(
-      Path root, Principal principal, int group, Duration timeout, boolean isForShard, CopyStore store) {
+      Path root,
+      Principal principal,
+      int group,
+      Duration timeout,
+      boolean isForShard,
+      CopyStore store) {
     try (FencelineClient client =
             openClient(root, principal, ClientOptions.DEFAULTS.withTimeout(timeout));
         EffectConsumer consumer = EffectConsumer.open(root, principal)) {

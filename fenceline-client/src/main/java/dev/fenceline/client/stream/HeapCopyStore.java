@@ -24,7 +24,8 @@ public final class HeapCopyStore implements CopyStore {
   private final class HeapResource implements Resource {
     final Map<Long, ResourceState.Lease> leasesByStart = new TreeMap<>();
     final Set<TimeWindow> blockedWindows =
-        new TreeSet<>(Comparator.comparingLong(TimeWindow::start).thenComparingLong(TimeWindow::end));
+        new TreeSet<>(
+            Comparator.comparingLong(TimeWindow::start).thenComparingLong(TimeWindow::end));
     long version;
     long balance;
 
@@ -67,17 +68,23 @@ public final class HeapCopyStore implements CopyStore {
 
     ResourceState createState(String name) {
       return new ResourceState(
-          name, version, balance, List.copyOf(leasesByStart.values()), false, List.copyOf(blockedWindows), Optional.empty());
+          name,
+          version,
+          balance,
+          List.copyOf(leasesByStart.values()),
+          false,
+          List.copyOf(blockedWindows),
+          Optional.empty());
     }
   }
 
   private final Map<String, HeapResource> resources = new TreeMap<>();
   private final long maxBytes;
- private long heapBytes;
+  private long heapBytes;
 
- public HeapCopyStore(long maxBytes) {
- this.maxBytes = maxBytes;
- }
+  public HeapCopyStore(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   @Override
   public Resource openResource(String name) {
@@ -91,14 +98,17 @@ public final class HeapCopyStore implements CopyStore {
 
   @Override
   public void addImportedPage(ZoneMoveStatus status) {
-    throw new IllegalStateException("an application's copy includes no open move, but got move_id=" + status.getMoveId());
+    throw new IllegalStateException(
+        "an application's copy includes no open move, but got move_id=" + status.getMoveId());
   }
 
   /** Adds the resources to {@code copy}. */
   public StateCopy createState(StateCopier.Copy copy) {
     return new StateCopy(
         copy.position(),
-        resources.entrySet().stream().map(entry -> entry.getValue().createState(entry.getKey())).toList(),
+        resources.entrySet().stream()
+            .map(entry -> entry.getValue().createState(entry.getKey()))
+            .toList(),
         copy.maxCommitTimestamp(),
         copy.restartEpoch(),
         copy.maxRestoredTimestamp(),
@@ -107,12 +117,13 @@ public final class HeapCopyStore implements CopyStore {
 
   /** Fails before the heap is full, which would end the event loops and leave the reads pending. */
   private void reserveHeap(long byteCount) {
-    
+
     heapBytes += byteCount;
     if (heapBytes > maxBytes) {
       throw new CompletionException(
           new OutOfMemoryError(
-              "the group's state needs more than %d bytes, which is half of the heap limit".formatted(maxBytes)));
+              "the group's state needs more than %d bytes, which is half of the heap limit"
+                  .formatted(maxBytes)));
     }
   }
 }

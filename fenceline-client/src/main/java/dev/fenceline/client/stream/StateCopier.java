@@ -1,8 +1,5 @@
 package dev.fenceline.client.stream;
 
-import java.util.HashMap;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.ResourceState;
@@ -32,6 +29,9 @@ import dev.fenceline.protocol.wire.RestoredReservations;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,14 +48,14 @@ public final class StateCopier {
 
   private record PageRead(String resource, CompletableFuture<Answer> answer) {}
 
-private final EffectConsumer consumer;
+  private final EffectConsumer consumer;
   private final FencelineClient client;
   private final int group;
   private final Duration timeout;
   private final boolean isForShard;
   private final CopyStore store;
 
-/**
+  /**
    * @param isForShard whether the reader accepts a provisional bound, which it raises by each
    *     receipt, and the pages of an open move
    */
@@ -64,8 +64,9 @@ private final EffectConsumer consumer;
       FencelineClient client,
       int group,
       Duration timeout,
-      boolean isForShard, CopyStore store) {
- this.store = store;
+      boolean isForShard,
+      CopyStore store) {
+    this.store = store;
     this.consumer = consumer;
     this.client = client;
     this.group = group;
@@ -76,7 +77,8 @@ private final EffectConsumer consumer;
   /**
    * What a copy has beside its store. {@link StateCopy} describes the other components.
    *
-   * @param reservations those that can commit above a provisional bound; empty before rules version 4
+   * @param reservations those that can commit above a provisional bound; empty before rules version
+   *     4
    */
   public record Copy(
       Position position,
@@ -86,11 +88,10 @@ private final EffectConsumer consumer;
       int activatedMoveId,
       Optional<RestoredReservations> reservations) {}
 
-public Copy copyState() {
+  public Copy copyState() {
     if (consumer.readCertifiedHead(group, timeout).join().getSequence() == 0) {
       // Until its first block, a group has rules version 1, which refuses the queries below.
-      return new Copy(
-          Position.createStart(group), 0, 0, 0, 0, Optional.empty());
+      return new Copy(Position.createStart(group), 0, 0, 0, 0, Optional.empty());
     }
     long restartEpoch = readTime().getRestartEpoch();
     Position start = consumer.readCertifiedHead(group, timeout).join();
@@ -103,7 +104,7 @@ public Copy copyState() {
         !names.isEmpty();
         names = listResources(names.get(names.size() - 1), importingMoveId)) {
       readResources(names);
-}
+    }
     Position end =
         BoundedStream.deliverThrough(
             consumer,
@@ -118,10 +119,13 @@ public Copy copyState() {
           new DeliveryException(
               DeliveryException.Code.UNAVAILABLE, group, "the group was restored during the copy"));
     }
-    return new Copy(end,time.getTimestamp(),
-            restartEpoch,
-            getMaxRestoredTimestamp(group, time),
-            activatedMoveId, time.hasRestoredReservations()
+    return new Copy(
+        end,
+        time.getTimestamp(),
+        restartEpoch,
+        getMaxRestoredTimestamp(group, time),
+        activatedMoveId,
+        time.hasRestoredReservations()
             ? Optional.of(time.getRestoredReservations())
             : Optional.empty());
   }
@@ -162,7 +166,7 @@ public Copy copyState() {
     for (ZoneMoveStatus status : listMoveResults(block)) {
       if (status.hasImportedPage() && status.getMoveId() == moveId) {
         store.addImportedPage(status);
-}
+      }
     }
   }
 
@@ -243,11 +247,12 @@ public Copy copyState() {
       resource.setBlocked(new TimeWindow(window.getStart(), window.getEnd()), true);
     }
     for (LeaseRecord lease : page.getLeasesList()) {
-      resource.putLease(new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()));
+      resource.putLease(
+          new ResourceState.Lease(lease.getStart(), lease.getEnd(), lease.getHolder()));
     }
   }
 
-private void replayDelivery(Delivery delivery, int importingMoveId) {
+  private void replayDelivery(Delivery delivery, int importingMoveId) {
     for (DeliveredBlock block : delivery.blocks()) {
       if (listMoveResults(block).stream()
           .anyMatch(
@@ -285,14 +290,15 @@ private void replayDelivery(Delivery delivery, int importingMoveId) {
         resource.setBlocked(new TimeWindow(block.start(), block.end()), true);
       } else if (effect instanceof Effect.UnblockResource unblock) {
         resource.setBlocked(new TimeWindow(unblock.start(), unblock.end()), false);
-      } else if (effect instanceof Effect.PostLedgerLine line && delivered.version() > earlierVersion) {
+      } else if (effect instanceof Effect.PostLedgerLine line
+          && delivered.version() > earlierVersion) {
         balance += line.amount();
       }
-resource.setState(Math.max(resource.getVersion(), delivered.version()), balance);
+      resource.setState(Math.max(resource.getVersion(), delivered.version()), balance);
     }
   }
 
-private List<String> listResources(String afterName, int importingMoveId) {
+  private List<String> listResources(String afterName, int importingMoveId) {
     return runQuery(
             Query.newBuilder()
                 .setResourceList(

@@ -1,9 +1,9 @@
 package dev.fenceline.client.stream;
 
-import dev.fenceline.client.ResourceState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fenceline.client.ResourceState;
 import dev.fenceline.protocol.wire.GroupTimeAnswer;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +21,7 @@ class StateCopierTest {
     assertThat(StateCopier.getMaxRestoredTimestamp(0, time.build())).isEqualTo(5);
   }
 
-@Test
+  @Test
   void failsAnApplicationsCopyBeforeItFillsTheHeap() {
     CopyStore.Resource resource = new HeapCopyStore(1_000).openResource("T01/z0/berth");
     resource.putLease(new ResourceState.Lease(0, 1, "h".repeat(128)));

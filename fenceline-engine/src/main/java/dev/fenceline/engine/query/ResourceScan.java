@@ -62,7 +62,7 @@ public final class ResourceScan {
 
   private int leaseCount;
   private long pageByteCount;
- private long undoByteCount;
+  private long undoByteCount;
 
   public ResourceScan(ScanQuery query) {
     this.query = query;
@@ -114,7 +114,9 @@ public final class ResourceScan {
   /** Returns the heap that the steps so far have retained. */
   public long getByteCount() {
     return pageByteCount
-        + (undo == null ? 0 : (long) undo.getLeaseCount() * LEASE_BYTES + undo.getChangeByteCount());
+        + (undo == null
+            ? 0
+            : (long) undo.getLeaseCount() * LEASE_BYTES + undo.getChangeByteCount());
   }
 
   /** Lists some names, undoes one version or reads one resource. Returns null unless it is done. */
@@ -149,9 +151,9 @@ public final class ResourceScan {
     }
     Queries.checkBacklog(resource);
     ResourceAnswer answer = undo.readState(resource, state);
- if (answer == null) {
- return null;
- }
+    if (answer == null) {
+      return null;
+    }
     undo = null;
     names.remove();
     return addResource(name, answer) ? null : page.build();
@@ -214,7 +216,7 @@ public final class ResourceScan {
       GroupState state, MissingResults missingResults, Resource resource, long version)
       throws RefusalException {
     checkUndoBytes(state, undoByteCount + (resource.version - version + 1) * VERSION_BYTES);
-// The boundary only falls, so the page's first version checks it for the others.
+    // The boundary only falls, so the page's first version checks it for the others.
     if (undoByteCount == 0 && missingResults.lacksBlocksAfter(query.getSequence())) {
       throw new RefusalException(
           ErrorCode.UNAVAILABLE, "the replica is still fetching the blocks after the snapshot");
@@ -259,7 +261,9 @@ public final class ResourceScan {
     }
     page.addResources(ScannedResource.newBuilder().setResource(name).setState(answer));
     leaseCount += answer.getLeasesCount();
-    pageByteCount += (answer.getLeasesCount() + 1L) * LEASE_BYTES + (long) answer.getBlockedWindowsCount() * WINDOW_BYTES;
+    pageByteCount +=
+        (answer.getLeasesCount() + 1L) * LEASE_BYTES
+            + (long) answer.getBlockedWindowsCount() * WINDOW_BYTES;
     if (answer.getHasMoreLeases()) {
       long lastEnd = answer.getLeases(answer.getLeasesCount() - 1).getEnd();
       page.getNextBuilder().setResource(name).setLeaseTime(lastEnd);

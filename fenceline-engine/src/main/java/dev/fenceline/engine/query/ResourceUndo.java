@@ -1,10 +1,5 @@
 package dev.fenceline.engine.query;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import dev.fenceline.engine.group.GroupState;
 import dev.fenceline.engine.resource.BlockedWindows;
 import dev.fenceline.engine.resource.ResolvedEffect;
@@ -15,6 +10,11 @@ import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The difference between a resource's committed state and its state at an earlier timestamp. */
 final class ResourceUndo {
@@ -33,7 +33,7 @@ final class ResourceUndo {
   private final BlockedWindows.Undo windows = new BlockedWindows.Undo();
   private final String name;
   private final long timestamp;
- private final ResourceQuery query;
+  private final ResourceQuery query;
 
   /** The last version that is at most {@code timestamp}, among those that were added. */
   private long version;
@@ -48,8 +48,8 @@ final class ResourceUndo {
 
   /** Requires that no commit through {@code version} is above {@code timestamp}. */
   ResourceUndo(String name, long timestamp, long version, ResourceQuery query) {
- this.query = query;
- this.calendarTime = query.getFrom();
+    this.query = query;
+    this.calendarTime = query.getFrom();
     this.name = name;
     this.timestamp = timestamp;
     this.version = version;
@@ -87,8 +87,13 @@ final class ResourceUndo {
         if (cursor.getOperation() == EffectCursor.POST_LEDGER_LINE) {
           balanceChange += cursor.getFirstOperand();
         }
-        addEffect(cursor.getOperation(), cursor.getFirstOperand(), cursor.getSecondOperand(), releasedEnd, cursor.getText());
-}
+        addEffect(
+            cursor.getOperation(),
+            cursor.getFirstOperand(),
+            cursor.getSecondOperand(),
+            releasedEnd,
+            cursor.getText());
+      }
     }
   }
 
@@ -98,7 +103,8 @@ final class ResourceUndo {
    */
   @Nullable ResourceAnswer readState(Resource resource, GroupState state) {
     for (ResolvedEffect effect : VisibleState.listQueuedEffects(resource, state.backlog)) {
-      addEffect(effect.operation, effect.first, effect.second, effect.releasedLeaseEnd, effect.getText());
+      addEffect(
+          effect.operation, effect.first, effect.second, effect.releasedLeaseEnd, effect.getText());
     }
     skippedLeaseCount = 0;
     if (resource.calendar != null) {

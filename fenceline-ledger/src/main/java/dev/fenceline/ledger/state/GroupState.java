@@ -1,10 +1,10 @@
 package dev.fenceline.ledger.state;
 
-import dev.fenceline.client.stream.CopyStore;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.ledger.CommandPacker;
 import dev.fenceline.client.ledger.LedgerClient;
+import dev.fenceline.client.stream.CopyStore;
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.CommandCursors;
@@ -103,7 +103,8 @@ public final class GroupState implements CopyStore, AutoCloseable {
    * Starts at {@code copy}, whose store this is. The state of each command that it may include is
    * unknown. {@code inherited} has no other field than the results of another shard.
    */
-  public void finishCopy(StateCopier.Copy copy, LedgerAssignment assignment, LedgerRecovery inherited) {
+  public void finishCopy(
+      StateCopier.Copy copy, LedgerAssignment assignment, LedgerRecovery inherited) {
     status.setAssignment(assignment);
     status.setSequence(copy.position().getSequence()).setPosition(copy.position().toString());
     if (copy.activatedMoveId() > 0) {
@@ -127,7 +128,7 @@ public final class GroupState implements CopyStore, AutoCloseable {
     }
   }
 
-/** Applies an entry, and returns it with its branch id prefixes and refusals filled in. */
+  /** Applies an entry, and returns it with its branch id prefixes and refusals filled in. */
   public LedgerEntry applyEntry(LedgerEntry entry) {
     status.setUptimeUs(entry.getUptimeUs());
     if (entry.hasAssignment()) {

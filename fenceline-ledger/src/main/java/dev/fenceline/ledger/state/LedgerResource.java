@@ -1,6 +1,5 @@
 package dev.fenceline.ledger.state;
 
-import java.util.Collections;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.BlockedWindow;
@@ -12,6 +11,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +24,10 @@ public final class LedgerResource {
   /** Set in a stored version if {@link #importNumber} follows it. */
   private static final long HAS_IMPORT_NUMBER = 1L << 62;
 
-  private static final Comparator<BlockedWindow> WINDOW_ORDER = Comparator.comparingLong(BlockedWindow::getStart).thenComparingLong(BlockedWindow::getEnd);
+  private static final Comparator<BlockedWindow> WINDOW_ORDER =
+      Comparator.comparingLong(BlockedWindow::getStart).thenComparingLong(BlockedWindow::getEnd);
 
- private final String name;
+  private final String name;
   private final int index;
   final LeaseCalendar calendar;
   long version;
@@ -129,7 +130,7 @@ public final class LedgerResource {
     return true;
   }
 
-void clearBlockedWindows() {
+  void clearBlockedWindows() {
     blockedWindows = List.of();
   }
 

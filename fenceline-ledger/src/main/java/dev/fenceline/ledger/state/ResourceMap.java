@@ -49,10 +49,10 @@ public final class ResourceMap implements AutoCloseable {
   }
 
   int getResourceCount() {
- return resourceCount;
- }
+    return resourceCount;
+  }
 
- int getHeapCount() {
+  int getHeapCount() {
     return heapResources.size();
   }
 

@@ -90,7 +90,7 @@ public final class ResourceTable {
     return new CopiedResource(resources.openResource(name));
   }
 
-/**
+  /**
    * Empties the resources of an import that was never activated. A restore of its source can have
    * lost some of them, so that no later import replaces those.
    */
@@ -107,8 +107,8 @@ public final class ResourceTable {
 
   /** The first record of each import replaces what an earlier copy has left of the resource. */
   void importResource(ZoneRecordPage.ResourceRecord imported, int importNumber) {
- CopiedResource copy = openCopiedResource(imported.resource());
- LedgerResource resource = copy.resource();
+    CopiedResource copy = openCopiedResource(imported.resource());
+    LedgerResource resource = copy.resource();
     if (resource.importNumber != importNumber) {
       resource.importNumber = importNumber;
       resource.removeLeases(Long.MIN_VALUE, Long.MAX_VALUE);
@@ -125,7 +125,7 @@ public final class ResourceTable {
     }
   }
 
-private LedgerResource openResource(EffectCursor cursor) {
+  private LedgerResource openResource(EffectCursor cursor) {
     int slot = (int) cursor.getResourceHash() & (recentResources.length - 1);
     LedgerResource resource = recentResources[slot];
     if (resource == null || !resource.isNamedBy(cursor)) {

@@ -58,11 +58,28 @@ final class ReadBarrier {
     /** A refusal can depend on the executed state too, so it also waits for the commit. */
     abstract void sendRefusal(Refusal cause);
 
+    /** Returns the flow in which slow answers are paced, or null if they never wait for that. */
+    ReadPacer.@Nullable Flow getFlow() {
+      return null;
+    }
+
+    /** Returns a lower bound on the time that the captured answer has taken, on any clock. */
+    long getMinCaptureNanos() {
+      return 0;
+    }
+
     /** Called on each tick while the barrier is not cleared. */
     void onDelayed() {}
 
     /** Called once, when the waiter is answered or dropped. */
     void onRemoved() {}
+  }
+
+  private enum Stage {
+    ARRIVED,
+    WOKEN,
+    /** The barrier is cleared, and the flow has its turn. */
+    PACED
   }
 
   private final Scheduler scheduler;
@@ -73,6 +90,7 @@ final class ReadBarrier {
   private final List<Waiter> suspendedWaiters = new ArrayList<>();
   private final Map<Long, List<Waiter>> waitersByBlocker = new LinkedHashMap<>();
   private final Deque<Waiter> wokenWaiters = new ArrayDeque<>();
+  private final ReadPacer<Waiter> pacer;
   private final Deque<Waiter> awaitingCommit = new ArrayDeque<>();
   private boolean isSliceScheduled;
 
@@ -85,6 +103,7 @@ final class ReadBarrier {
     this.onSliceFinished = onSliceFinished;
     this.scheduler = environment.scheduler();
     this.chain = chain;
+    this.pacer = new ReadPacer<>(scheduler, background::runWhenIdle, this::runPacedWaiter);
     this.timeoutNanos = environment.config().getSetting(Setting.PROVISIONAL_TTL_MS) * 1_000_000;
   }
 
@@ -100,7 +119,7 @@ final class ReadBarrier {
   void addWaiter(Waiter waiter, int byteCount) {
     chargeWaiter(waiter, byteCount);
     restartTimeout(waiter);
-    advanceWaiter(waiter, true);
+    advanceWaiter(waiter, Stage.ARRIVED);
     releaseCommitted();
   }
 
@@ -156,6 +175,7 @@ final class ReadBarrier {
   void suspendWaiters() {
     waitersByBlocker.values().forEach(suspendedWaiters::addAll);
     suspendedWaiters.addAll(wokenWaiters);
+    pacer.removeReads(suspendedWaiters::add);
     suspendedWaiters.addAll(awaitingCommit);
     waitersByBlocker.clear();
     wokenWaiters.clear();
@@ -169,7 +189,7 @@ final class ReadBarrier {
   /** Evaluates the suspended waiters as if they had just arrived. Requires an active replica. */
   void resumeWaiters() {
     for (Waiter waiter : suspendedWaiters) {
-      advanceWaiter(waiter, true);
+      advanceWaiter(waiter, Stage.ARRIVED);
     }
     suspendedWaiters.clear();
     releaseCommitted();
@@ -188,6 +208,7 @@ final class ReadBarrier {
     suspendedWaiters.removeIf(drop);
     waitersByBlocker.values().removeIf(waiters -> waiters.removeIf(drop) && waiters.isEmpty());
     wokenWaiters.removeIf(drop);
+    pacer.removeReads(drop);
     awaitingCommit.removeIf(drop);
   }
 
@@ -221,7 +242,7 @@ final class ReadBarrier {
     isSliceScheduled = false;
     for (int byteCount = 0; byteCount < SliceQueue.SLICE_BYTES && !wokenWaiters.isEmpty(); ) {
       Waiter waiter = wokenWaiters.remove();
-      advanceWaiter(waiter, false);
+      advanceWaiter(waiter, Stage.WOKEN);
       byteCount += waiter.byteCount;
     }
     releaseCommitted();
@@ -229,19 +250,35 @@ final class ReadBarrier {
     scheduleSlice();
   }
 
-  private void advanceWaiter(Waiter waiter, boolean needsBarrier) {
+  private void runPacedWaiter(Waiter waiter) {
+    advanceWaiter(waiter, Stage.PACED);
+    releaseCommitted();
+  }
+
+  private void advanceWaiter(Waiter waiter, Stage stage) {
     StateMachine engine = chain.getEngine();
     try {
-      if (needsBarrier) {
+      if (stage == Stage.ARRIVED) {
         waiter.refusal = null;
         waiter.barrier = waiter.createBarrier(engine);
       }
-      long blocker = waiter.barrier.findBlocker();
+      long blocker = stage == Stage.PACED ? Barrier.NO_BLOCKER : waiter.barrier.findBlocker();
       if (blocker != Barrier.NO_BLOCKER) {
         waitersByBlocker.computeIfAbsent(blocker, _ -> new ArrayList<>()).add(waiter);
         return;
       }
-      waiter.captureAnswer(engine);
+      ReadPacer.Flow flow = waiter.getFlow();
+      if (flow == null) {
+        waiter.captureAnswer(engine);
+      } else if (stage != Stage.PACED && pacer.tryDeferRead(flow, waiter)) {
+        return;
+      } else {
+        long startNanos = scheduler.getMonotonicNanos();
+        waiter.captureAnswer(engine);
+        pacer.recordRead(
+            flow,
+            Math.max(scheduler.getMonotonicNanos() - startNanos, waiter.getMinCaptureNanos()));
+      }
     } catch (RefusalException exception) {
       waiter.refusal = exception.getRefusal();
     } catch (RuntimeException exception) {

@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReadReply;
 import dev.fenceline.protocol.wire.ReadRequest;
 import dev.fenceline.protocol.wire.Refusal;
@@ -33,6 +34,9 @@ final class ReadService {
 
   private static final long RESERVED_WAITING_BYTES = 1 << 20;
 
+  /** A record of a history is parsed from its own result, even if its block is cached. */
+  private static final long MIN_NANOS_PER_HISTORY_RECORD = 2_000;
+
   private final FileWithdrawals withdrawals;
   private final Consensus consensus;
   private final RestoreStatus restoreStatus;
@@ -41,7 +45,7 @@ final class ReadService {
   private final StoredOutcomes storedOutcomes;
   private final Map<Principal, Integer> deferredReadCounts = new HashMap<>();
 
-  /** The reads whose barrier is not cleared. */
+  /** The reads whose answer is not captured. */
   private final Map<ReadKey, WaitingRead> waitingReads = new HashMap<>();
 
   private final SharedCapacity<Principal> waitingBytes =
@@ -114,10 +118,26 @@ final class ReadService {
     /** Set if the request asks for its certificate. */
     private @Nullable DecisionOutcome outcome;
 
+    private int historyRecordCount;
+
     WaitingRead(Connection connection, ReadRequest request) {
       super(connection, waitingBytes);
       this.key = new ReadKey(connection, request.getRequestId());
       this.request = request;
+    }
+
+    /** A lookup of an outcome reads one row, and a commit may be waiting for it. */
+    @Override
+    ReadPacer.@Nullable Flow getFlow() {
+      Query query = request.getQuery();
+      return query.hasOutcome()
+          ? null
+          : new ReadPacer.Flow(connection.getPeer(), query.getKindCase());
+    }
+
+    @Override
+    long getMinCaptureNanos() {
+      return historyRecordCount * MIN_NANOS_PER_HISTORY_RECORD;
     }
 
     @Override
@@ -140,6 +160,7 @@ final class ReadService {
       if (request.getIncludeCertificate() && message.getOutcome().hasOutcome()) {
         outcome = message.getOutcome().getOutcome();
       }
+      historyRecordCount = message.getHistory().getRecordsCount();
       reply = createReply(message, request.getDigestOnly());
       readBarrier.chargeWaiter(this, reply.getAnswer().size());
     }

@@ -1,11 +1,11 @@
 package dev.fenceline.server.replica;
 
-import java.util.Comparator;
-import java.util.Collections;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.runtime.TokenBucket;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -27,7 +27,9 @@ final class ScanQueue {
   /** Ends a slice on a clock that stands still during a task. */
   private static final int MAX_STEPS_PER_SLICE = 256;
 
-  /** While the started jobs hold more, only the largest runs, so that it ends and frees its heap. */
+  /**
+   * While the started jobs hold more, only the largest runs, so that it ends and frees its heap.
+   */
   static final long MAX_STARTED_BYTES = 8 << 20;
 
   /** Work in steps that are much shorter than a slice. */
@@ -95,8 +97,14 @@ final class ScanQueue {
 
   private void runSlice() {
     long deadlineNanos = scheduler.getMonotonicNanos() + SLICE_MICROS * 1000L;
-    boolean isMemoryFull = queues.values().stream().mapToLong(ScanQueue::getStartedBytes).sum() > MAX_STARTED_BYTES;
- Map.Entry<Principal, Deque<Job>> next = isMemoryFull ? Collections.max(queues.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(ScanQueue::getStartedBytes))) : queues.firstEntry();
+    boolean isMemoryFull =
+        queues.values().stream().mapToLong(ScanQueue::getStartedBytes).sum() > MAX_STARTED_BYTES;
+    Map.Entry<Principal, Deque<Job>> next =
+        isMemoryFull
+            ? Collections.max(
+                queues.entrySet(),
+                Map.Entry.comparingByValue(Comparator.comparingLong(ScanQueue::getStartedBytes)))
+            : queues.firstEntry();
     Deque<Job> jobs = next.getValue();
     for (int count = 0; count < MAX_STEPS_PER_SLICE && !jobs.isEmpty(); count++) {
       if (jobs.element().runStep()) {
@@ -115,7 +123,7 @@ final class ScanQueue {
     }
   }
 
-private static long getStartedBytes(Deque<Job> jobs) {
+  private static long getStartedBytes(Deque<Job> jobs) {
     return jobs.element().getByteCount();
   }
 }

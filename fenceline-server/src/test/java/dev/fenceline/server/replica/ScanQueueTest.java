@@ -1,6 +1,5 @@
 package dev.fenceline.server.replica;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.protocol.Principal;
@@ -8,6 +7,7 @@ import dev.fenceline.protocol.config.Setting;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Scans on an event loop whose clock advances with the work of its tasks. */
@@ -72,11 +72,18 @@ class ScanQueueTest {
   @Test
   void finishesGrowingScansWithinTheLimitAndOneScan() {
     long scanBytes = 4 << 20;
-    List<Scan> scans = IntStream.range(0, 40).mapToObj(reader -> addScan(reader, 1_024, scanBytes / 1_024)).toList();
+    List<Scan> scans =
+        IntStream.range(0, 40)
+            .mapToObj(reader -> addScan(reader, 1_024, scanBytes / 1_024))
+            .toList();
 
     while (scans.stream().anyMatch(scan -> scan.remainingStepCount > 0)) {
       loop.runFor(1);
-      assertThat(scans.stream().filter(scan -> scan.remainingStepCount > 0).mapToLong(Scan::getByteCount).sum())
+      assertThat(
+              scans.stream()
+                  .filter(scan -> scan.remainingStepCount > 0)
+                  .mapToLong(Scan::getByteCount)
+                  .sum())
           .isLessThanOrEqualTo(ScanQueue.MAX_STARTED_BYTES + scanBytes);
     }
   }
@@ -116,5 +123,6 @@ class ScanQueueTest {
   private void addEndlessScans(int reader, int count) {
     for (int index = 0; index < count; index++) {
       addScan(reader, Long.MAX_VALUE, 0);
-} }
+    }
+  }
 }

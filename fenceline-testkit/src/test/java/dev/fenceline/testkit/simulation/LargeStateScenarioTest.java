@@ -59,9 +59,6 @@ final class LargeStateScenarioTest {
 
     /** A gateway admits 32 pages, and assumes 10 MiB for each. */
     @Test
-    @ExpectedToFail(
-        value = "A page is limited by counts, and not by bytes",
-        withExceptions = AssertionError.class)
     void endsAPageWithinTenMebibytes() {
       long bytesPerLease = 2L * HOLDER.length() + 64;
 
@@ -107,9 +104,6 @@ final class LargeStateScenarioTest {
 
     /** Simulated work takes no time, so only a budget can defer or refuse one of these reads. */
     @Test
-    @ExpectedToFail(
-        value = "No budget counts the blocks that a history read loads",
-        withExceptions = AssertionError.class)
     void defersAReadersHistoryPagesBeyond25000Blocks() {
       List<CompletableFuture<HistoryPage>> pages =
           Stream.generate(() -> reader.readHistory(BERTH, 1, Limits.MAX_PAGE_SIZE))

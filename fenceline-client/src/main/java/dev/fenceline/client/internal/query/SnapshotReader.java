@@ -1,6 +1,5 @@
 package dev.fenceline.client.internal.query;
 
-import dev.fenceline.protocol.wire.LeaseRecord;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.PageRequest;
@@ -18,6 +17,7 @@ import dev.fenceline.protocol.AmbiguousNames;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Names;
+import dev.fenceline.protocol.wire.LeaseRecord;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ScanAnswer;
 import dev.fenceline.protocol.wire.ScanPosition;
@@ -119,7 +119,7 @@ final class SnapshotReader implements ReadSnapshot {
       boolean isLast = segmentIndex == segments.size();
       long maxByteCount = partialState == null ? TARGET_BYTES : MAX_BYTES;
       if (!isLast && countRemainingResources() > 0 && byteCount < maxByteCount) {
-return readPages();
+        return readPages();
       }
       if (partialState != null) {
         finishResource(start.getResource(), partialState.build(), start.getLeaseTime());
@@ -132,10 +132,11 @@ return readPages();
 
     private void addResource(ScannedResource scanned) {
       ResourceAnswer state = scanned.getState();
-      byteCount += state.getLeasesList().stream().mapToLong(SnapshotReader::computeLeaseBytes).sum();
-if (partialState == null) {
- byteCount += state.getBlockedWindowsCount() * ITEM_BYTES;
- boolean isContinued =
+      byteCount +=
+          state.getLeasesList().stream().mapToLong(SnapshotReader::computeLeaseBytes).sum();
+      if (partialState == null) {
+        byteCount += state.getBlockedWindowsCount() * ITEM_BYTES;
+        boolean isContinued =
             start.hasLeaseTime() && start.getResource().equals(scanned.getResource());
         partialStartTime = isContinued ? start.getLeaseTime() : window.start();
       } else {

@@ -1,0 +1,17 @@
+# One reader's pages of history stalled a group
+
+**Found by** a model-run tester: 600 concurrent reads of 1,000 entries made another coordinator's commits take seconds, and deposed leaders.
+
+**Cause.** A connection's time slice was the only limit on reads. Relayed reads, reads deferred behind a block and reads that a block wakes at the barrier all run outside it.
+
+**Fix.** Every answer is computed in one place, `ReadBarrier`, so `ReadPacer` measures it there. Reads over 250 µs share 20% of the event loop, in turns by reader and kind. A history record counts at least 2 µs, so the simulator, whose work takes no time, paces too.
+
+**Options.**
+- Refusing instead of waiting would fail a state copy or a compensation that pages through a history.
+- Pacing before the barrier misses the reads that one block wakes together.
+- Charging fast reads too would keep a busy reader paced for ever after one collection.
+- `ScanQueue`'s 5% and its burst of 0.5 s suit steps of microseconds. A history page is one step of milliseconds.
+
+**Cost.** One reader's consecutive slow reads take up to 5 times as long.
+
+**Tests.** `LargeStateScenarioTest.LongHistory.defersAReadersHistoryPagesBeyond25000Blocks`, `ReadPacerTest`.
