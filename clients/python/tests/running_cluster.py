@@ -82,7 +82,7 @@ class RunningCluster:
         self.certificate_file, self.key_file = directory / "tls.crt", directory / "tls.key"
         self._cleanup = cleanup
         self._gateway_processes: dict[int, subprocess.Popen[bytes]] = {}
-        options = ["--groups=2", "--terminals=3", "--coordinators=4", "--base-port=0"]
+        options = ["--groups=2", "--terminals=3", "--coordinators=5", "--base-port=0"]
         self.run_command("cluster", "init", *options)
         cleanup.callback(self.run_command, "cluster", "stop", "--force")
         self.run_command("cluster", "start", "--no-gateway")

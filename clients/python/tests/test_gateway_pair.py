@@ -3,6 +3,8 @@
 import contextlib
 import json
 import secrets
+import shutil
+import socket
 import ssl
 import subprocess
 import tempfile
@@ -47,6 +49,33 @@ http {
 """
 
 
+class Relay:
+    """Forwards loopback ports. Once is_cut is set, it discards every byte."""
+
+    def __init__(self, cleanup: contextlib.ExitStack) -> None:
+        self.is_cut = False
+        self._cleanup = cleanup
+
+    def add_port(self, target_port: int) -> int:
+        listener = self._cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+        threading.Thread(target=self._accept, args=(listener, target_port), daemon=True).start()
+        return int(listener.getsockname()[1])
+
+    def _accept(self, listener: socket.socket, target_port: int) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                client = listener.accept()[0]
+                server = socket.create_connection(("127.0.0.1", target_port))
+                for pair in ((client, server), (server, client)):
+                    threading.Thread(target=self._copy_bytes, args=pair, daemon=True).start()
+
+    def _copy_bytes(self, source: socket.socket, destination: socket.socket) -> None:
+        with destination, contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if not self.is_cut:
+                    destination.sendall(data)
+
+
 class GatewayPair:
     def __init__(self, cleanup: contextlib.ExitStack) -> None:
         self._cleanup = cleanup
@@ -79,19 +108,39 @@ class GatewayPair:
         return f"https://127.0.0.1:{self.ports[index]}"
 
     def start_gateway(self, index: int) -> None:
-        self.processes[index] = self._start_process(
+        self.processes[index] = self._start_gateway(
+            get_cluster().directory, FIRST_COORDINATOR + index, self.ports[index]
+        )
+
+    def start_relayed_gateway(self, cleanup: contextlib.ExitStack, group: int) -> tuple[int, Relay]:
+        """Returns the port of a further gateway, and the relay through which it reaches group."""
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        shutil.copytree(get_cluster().directory / "keys", directory / "keys")
+        config = json.loads((get_cluster().directory / "cluster.json").read_text())
+        relay = Relay(cleanup)
+        for replica in config["replicas"]:
+            if replica["group"] == group:
+                replica["port"] = relay.add_port(replica["port"])
+        (directory / "cluster.json").write_text(json.dumps(config))
+        port = find_free_port()
+        cleanup.callback(self._start_gateway(directory, FIRST_COORDINATOR + 2, port).kill)
+        return port, relay
+
+    def _start_gateway(self, directory: Path, index: int, port: int) -> subprocess.Popen[bytes]:
+        process = self._start_process(
             [
                 str(LAUNCHER),
                 "gateway",
-                f"--directory={get_cluster().directory}",
-                f"--coordinator={FIRST_COORDINATOR + index}",
-                f"--port={self.ports[index]}",
+                f"--directory={directory}",
+                f"--coordinator={index}",
+                f"--port={port}",
                 f"--tokens={self.tokens_file}",
                 f"--tls-certificate={self.directory / 'gateway.crt'}",
                 f"--tls-key={self.directory / 'gateway.key'}",
             ]
         )
-        wait_until(lambda: self._is_ready(self.get_gateway_url(index)))
+        wait_until(lambda: self._is_ready(f"https://127.0.0.1:{port}"))
+        return process
 
     def send_get(self, url: str, token: str, is_stream: bool = False) -> requests.Response:
         headers = {"Authorization": f"Bearer {token}"}
@@ -239,16 +288,46 @@ class GatewayPairTest(unittest.TestCase):
 
         wait_until(is_serving)
 
-    def test_extends_the_timeout_only_for_a_long_wait(self) -> None:
+    def test_leaves_a_silent_gateway_also_for_a_long_wait(self) -> None:
         url = self.pair.start_proxy(
             [self.pair.start_stub("first", 30), self.pair.start_stub("second", 0)]
         )
-        long_wait, short_wait = (f"/v1/decisions/commands?wait_ms={ms}" for ms in (30_000, 1000))
-        with ThreadPoolExecutor(2) as executor:
-            bodies = executor.map(
-                lambda path: self.pair.send_get(url + path, "none").text, [long_wait, short_wait]
+        path = "/v1/decisions/commands?wait_ms=30000"
+        self.assertEqual(self.pair.send_get(url + path, "none").text, f"second {path}")
+
+    def test_waits_for_the_timeout_of_a_long_commit(self) -> None:
+        """A repetition would go to the stub, which closes the connection."""
+        url = self.pair.start_proxy([self.pair.ports[0], self.pair.start_stub("second", 0)])
+        decision = create_decision()
+        effect = {"op": "post_ledger_line", "resource": self.account, "amount": 1}
+        body = {"home": decision.home, "name": decision.name, "branches": [{"effects": [effect]}]}
+        with get_cluster().pause_group(0):
+            response = requests.post(
+                f"{url}/v1/decisions/commit",
+                data=json.dumps(body | {"timeout_ms": 14_000}),
+                headers={"Authorization": f"Bearer {self.pair.tokens['write']}"},
+                verify=self.pair.ca_file,
+                timeout=60,
             )
-        self.assertEqual(list(bodies), [f"first {long_wait}", f"second {short_wait}"])
+        self.assertIn("timed out after 14000 ms", response.text)
+        self.assertNotIn("earlier copy", response.text)
+
+    def test_serves_calls_and_watches_beside_a_gateway_that_is_cut_off_from_a_group(self) -> None:
+        port, relay = self.pair.start_relayed_gateway(self.enterContext(contextlib.ExitStack()), 0)
+        gateway = Gateway(self.pair.start_proxy([port, self.pair.ports[1]]), self.pair.tokens["write"])
+        client = self.enterContext(Client(gateway, ca_file=self.pair.ca_file, timeout_seconds=60))
+        direct_urls = (f"https://127.0.0.1:{port}", self.pair.get_gateway_url(1))
+        gateways = [Gateway(url, gateway.token) for url in direct_urls]
+        direct = self.enterContext(Client(gateways, ca_file=self.pair.ca_file))
+        watches = [self.enterContext(each.watch_effects(self.account)) for each in (client, direct)]
+        client.commit(create_decision(), [self.branch])
+
+        relay.is_cut = True
+
+        self.assertTrue(client.launch(create_decision(), [self.branch]).commit().is_committed)
+        self.assertEqual(client.read_resource(self.account).balance, 2)
+        for watch in watches:
+            self.assertEqual(read_versions(watch, 2), [1, 2])
 
     def test_answers_a_repeated_request_with_a_recorded_outcome_or_as_unknown(self) -> None:
         def send_post(route: str, access: str = "write", **fields: object) -> requests.Response:

@@ -50,6 +50,13 @@ def format_event(event_type: str, cursor: str, **data: object) -> str:
     return f"event: {event_type}\nid: {cursor}\ndata: {json.dumps(data)}\n\n"
 
 
+def format_metrics(*active_replica_counts: int) -> str:
+    return "HTTP/1.0 200 OK\r\n\r\n" + "".join(
+        f'fenceline_gateway_active_replicas{{group="{group}"}} {count}.0\n'
+        for group, count in enumerate(active_replica_counts)
+    )
+
+
 def format_page(
     timestamp: int, lease_start: int, next_page_token: str | None, names: str = "b"
 ) -> str:
@@ -266,37 +273,37 @@ class ResponseTest(unittest.TestCase):
         with Client([silent, healthy], timeout_seconds=20, attempt_timeout_seconds=1) as client:
             self.assertEqual(client.watch_effects("T01/").cursor, "a")
 
-    def test_moves_a_stalled_watch_only_from_a_gateway_that_is_not_ready(self) -> None:
+    def test_moves_a_watch_from_a_gateway_that_reaches_only_other_groups(self) -> None:
         stalled = StalledEvent("a", 1, 5, "down")
         stall = format_event("stalled", "a", group=1, lag_ms=5, detail="down")
-        ready = format_response(200, {})
-        isolated = self.start_server(
+        partitioned = self.start_server(
             STREAM_HEAD + format_event("position", "a") + 5 * stall,
-            ready,
-            format_problem(503, "UNAVAILABLE"),
+            format_metrics(0, 5),
+            format_metrics(7, 4),
         )
-        healthy = self.start_server(
-            ready, STREAM_HEAD + format_event("position", "a") + format_event("position", "b")
+        other = self.start_server(
+            format_metrics(7, 4),
+            format_metrics(0, 5),
+            STREAM_HEAD + format_event("position", "a") + format_event("position", "b"),
         )
-        watch = self.create_client(isolated, healthy).watch_effects("T01/")
-        self.assertEqual([next(watch) for _ in range(3)], [stalled, stalled, ResumedEvent("b", 1)])
-        self.assertEqual(self.targets, ["/readyz", "/v1/effects?prefix=T01%2F&cursor=a"])
+        watch = self.create_client(partitioned, other).watch_effects("T01/")
+        # It stays while its gateway reaches the group, and while the other does not either.
+        self.assertEqual([next(watch) for _ in range(4)], [*3 * [stalled], ResumedEvent("b", 1)])
+        self.assertEqual(self.targets, [*2 * ["/metrics"], "/v1/effects?prefix=T01%2F&cursor=a"])
 
-    def read_watch_of_partitioned_gateway(self) -> list[object]:
-        stall = format_event("stalled", "a", group=1, lag_ms=60_000, detail="down")
-        head = STREAM_HEAD + format_event("position", "a")
-        partitioned = self.start_server(head + 10 * stall, format_response(200, {}))
-        healthy = self.start_server(head + 10 * format_event("position", "b"))
-        watch = self.create_client(partitioned, healthy).watch_effects("T01/")
-        return [next(watch) for _ in range(10)]
+    def test_reports_a_wrong_scheme_as_a_failure_without_effect(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        gateway = Gateway(f"https://127.0.0.1:{listener.getsockname()[1]}", "secret")
+        with ThreadPoolExecutor() as executor:
+            commit = executor.submit(self.create_client(gateway).commit, DECISION, BRANCHES)
+            self.enterContext(listener.accept()[0]).sendall(format_response(400, {}).encode())
+            with self.assertRaisesRegex(FencelineError, "TLS_FAILED.*scheme and port"):
+                commit.result()
 
-    def test_reports_the_stall_of_a_gateway_that_reaches_only_other_groups(self) -> None:
-        """It fails on a broken setup, which the expected failure below would hide."""
-        self.assertIsInstance(self.read_watch_of_partitioned_gateway()[0], StalledEvent)
-
-    @unittest.expectedFailure
-    def test_moves_a_watch_from_a_gateway_that_reaches_only_other_groups(self) -> None:
-        self.assertIn(PositionEvent("b"), self.read_watch_of_partitioned_gateway())
+    def test_names_the_port_if_a_server_has_never_answered(self) -> None:
+        client = self.create_client(self.start_server(""), timeout_seconds=0.5)
+        with self.assertRaisesRegex(OutcomeUnknownError, "never answered.*scheme and port"):
+            client.commit(DECISION, BRANCHES)
 
     def test_closes_a_waiting_watch_from_another_thread(self) -> None:
         events = format_event("position", "a") + format_event("position", "b")

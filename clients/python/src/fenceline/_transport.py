@@ -4,9 +4,11 @@ import codecs
 import ipaddress
 import os
 import random
+import re
 import socket
 import ssl
 import time
+import traceback
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -29,7 +31,11 @@ MAX_CONNECT_SECONDS = 3.0
 MAX_IDLE_CONNECTIONS = 32
 RETRYABLE_PROXY_STATUSES = frozenset({408, 429, 500, 502, 503, 504})
 LOOPBACK_NAMES = frozenset({"localhost", "localhost.localdomain", "ip6-localhost", "ip6-loopback"})
-GATEWAY_SPECIFIC_CODES = frozenset({"TLS_FAILED", "UNAUTHENTICATED", "BAD_RESPONSE"})
+ACTIVE_REPLICAS_METRIC = "fenceline_gateway_active_replicas"
+QUORUM_SIZE = 5
+# How OpenSSL reports an answer to its first handshake message that is not TLS.
+PLAIN_SERVER_REASONS = frozenset({"WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"})
+GATEWAY_SPECIFIC_CODES = frozenset({"TLS_FAILED", "TLS_REQUIRED", "UNAUTHENTICATED", "BAD_RESPONSE"})
 
 
 @dataclass(frozen=True)
@@ -105,10 +111,12 @@ class Attempt:
                 verify=self.transport.ca_file or True,
                 cert=self.transport.client_certificate,
             )
+            self.transport.answered_urls.add(self.gateway.url)
             if response.status_code != 200:
                 raise _create_response_error(response)
         except requests.RequestException as error:
-            raise _create_connection_error(self.gateway, error) from error
+            has_answered = self.gateway.url in self.transport.answered_urls
+            raise _create_connection_error(self.gateway, error, has_answered) from error
         return response
 
     def _check_decision(self, request: Mapping[str, object], response: JsonObject) -> JsonObject:
@@ -150,6 +158,7 @@ class Transport:
             )
         self.ca_file = ca_file
         self.client_certificate = client_certificate
+        self.answered_urls: set[str] = set()
         # A child never finalizes an inherited session, whose locks a thread may have held at fork.
         self._sessions_by_process_id: dict[int, requests.Session] = {}
         self._gateways = list(gateways)
@@ -222,22 +231,24 @@ class Transport:
     def skip_gateway(self, gateway: Gateway) -> None:
         self._current_index = (self._gateways.index(gateway) + 1) % len(self._gateways)
 
-    def leave_isolated_gateway(self, gateway: Gateway) -> bool:
-        """Selects another gateway that is ready, if gateway is not. Returns whether it did."""
-        if len(self._gateways) > 1 and not self._check_readiness(gateway):
+    def leave_isolated_gateway(self, gateway: Gateway, group: int) -> bool:
+        """Selects another gateway that may reach group, if gateway does not. Returns whether it did."""
+        if len(self._gateways) > 1 and not self._check_group(gateway, group):
             for index, other in enumerate(self._gateways):
-                if other != gateway and self._check_readiness(other):
+                if other != gateway and self._check_group(other, group):
                     self._current_index = index
                     return True
         return False
 
-    def _check_readiness(self, gateway: Gateway) -> bool:
+    def _check_group(self, gateway: Gateway, group: int) -> bool:
+        """A gateway that has not used the group has no series for it, and is worth a try."""
         timeout_seconds = min(self._attempt_timeout_seconds, MAX_CONNECT_SECONDS)
         try:
-            Attempt(self, gateway, timeout_seconds).send_request("GET", "/readyz")
+            metrics = Attempt(self, gateway, timeout_seconds).send_request("GET", "/metrics").text
         except FencelineError:
             return False
-        return True
+        series = re.search(rf'^{ACTIVE_REPLICAS_METRIC}{{group="{group}"}} (\d+)', metrics, re.M)
+        return series is None or int(series[1]) >= QUORUM_SIZE
 
 
 def convert_json(value: object, result_type: type[Result]) -> Result:
@@ -308,14 +319,26 @@ def _create_response_error(response: requests.Response) -> FencelineError:
     return (InconclusiveError if status >= 500 else FencelineError)("BAD_RESPONSE", detail)
 
 
-def _create_connection_error(gateway: Gateway, error: BaseException) -> FencelineError:
+def _create_connection_error(gateway: Gateway, error: BaseException, has_answered: bool) -> FencelineError:
     reason = getattr(error.args[0], "reason", error.args[0]) if error.args else error
     detail = f"{gateway.url}: {reason}"
-    if isinstance(reason, urllib3.exceptions.SSLError) and any(
-        isinstance(argument, ssl.SSLCertVerificationError) for argument in reason.args
-    ):
+    causes = reason.args if isinstance(reason, urllib3.exceptions.SSLError) else ()
+    if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in causes):
+        return FencelineError("TLS_FAILED", detail)
+    if not has_answered:
+        detail += "; it has never answered this client, so check the URL's scheme and port"
+    if any(_is_plain_server_error(cause) for cause in causes):
         return FencelineError("TLS_FAILED", detail)
     # Its subclass NewConnectionError covers a refused connection and an unknown host.
     if isinstance(reason, urllib3.exceptions.ConnectTimeoutError):
         return FencelineError("UNAVAILABLE", detail, is_retryable=True)
     return InconclusiveError("UNAVAILABLE", detail, is_retryable=True)
+
+
+def _is_plain_server_error(error: object) -> bool:
+    """The same reason after the handshake means damaged data, when a request may have been sent."""
+    return (
+        isinstance(error, ssl.SSLError)
+        and error.reason in PLAIN_SERVER_REASONS
+        and traceback.extract_tb(error.__traceback__)[-1].name == "do_handshake"
+    )

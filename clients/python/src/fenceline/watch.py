@@ -195,9 +195,9 @@ class Watch:
                 for event in _parse_events(_read_lines(response.raw, self._closure)):
                     yield event
                     if isinstance(event, StalledEvent) and self._transport.leave_isolated_gateway(
-                        attempt.gateway
+                        attempt.gateway, event.group
                     ):
-                        detail = f"{attempt.gateway.url} reaches no group"
+                        detail = f"{attempt.gateway.url} does not reach group={event.group}"
                         raise FencelineError("UNAVAILABLE", detail, is_retryable=True)
             except (urllib3.exceptions.HTTPError, OSError) as error:
                 cause = str(error)

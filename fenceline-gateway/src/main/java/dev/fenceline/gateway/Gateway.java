@@ -68,11 +68,12 @@ public final class Gateway implements AutoCloseable {
             directory.getNamedTokensFile(coordinator),
             credentialOptions,
             registry);
-    router = new Router(credentials::getTokens, registry);
+
     var node = new NettyNode(directory, coordinator);
     node.addRetirementHandler(retirement::complete);
     node.fetchChanges();
     client = NettyClients.startClient(node, directory.getRoot(), ClientOptions.DEFAULTS);
+    router = new Router(credentials::getTokens, client::countUnreachableGroups, registry);
     ledger =
         new LedgerClient(
             directory, coordinator, ClientOptions.DEFAULTS.timeout(), client.getOperations());

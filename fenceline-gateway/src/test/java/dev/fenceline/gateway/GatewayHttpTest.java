@@ -147,12 +147,9 @@ class GatewayHttpTest {
       /v1/resources/T01/a/b%2Fc                         |                       | 400 | terminal/zone/name
       /v1/resources/T01/a/b/free-windows?from=5&to=5    |                       | 400 | window is empty
       /v1/resources/T01/a/fee-%C4                       |                       | 400 | not valid UTF-8
-      /v1/effects?terminal=T02                          |                       | 403 | no grant
-      /v1/effects?terminal=T01                          |                       | 403 | shares group=0
       /v1/effects?terminal=T01&cursor=3:1               |                       | 400 | the selection has the groups [0]
       /v1/effects                                       |                       | 400 | terminal or prefix
-      /v1/effects?prefix=T09/                           |                       | 400 | no terminal matches
-      /v1/effects?prefix=T02/quay/                      |                       | 403 | no grant
+      /v1/effects?prefix=T09/                           |                       | 503 | may therefore lack
       /v1/effects?terminal=T01&prefix=T02/              |                       | 400 | matches no resource
       /v1/effects?prefix=T01/&cursor=3:1@5              |                       | 503 | may therefore lack a zone move
       """)

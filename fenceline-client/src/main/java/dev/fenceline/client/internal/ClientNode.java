@@ -20,6 +20,7 @@ import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.internal.call.CallDeadline;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.GroupOutages;
 import dev.fenceline.client.internal.call.Listeners;
@@ -35,6 +36,7 @@ import dev.fenceline.client.internal.query.Explainer;
 import dev.fenceline.client.internal.query.Operations;
 import dev.fenceline.client.internal.query.Queries;
 import dev.fenceline.client.internal.query.SnapshotOpener;
+import dev.fenceline.client.internal.query.UnfinishedPlans;
 import dev.fenceline.protocol.InputRules;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -51,6 +53,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The implementation of the public API. Create it through {@link FencelineClient} or {@link
@@ -59,27 +62,27 @@ import java.util.function.Consumer;
 public final class ClientNode implements ClientEndpoint {
   private final Environment environment;
   private final ClientOptions options;
+  private final GroupOutages outages;
   private final GroupSessions sessions;
   private final Coordinator coordinator;
   private final Dispatcher dispatcher;
   private final ZoneRouter router;
   private final BranchEncoder encoder;
   private final Operations operations;
-  private final Queries queries;
-  private final SnapshotOpener snapshots;
+  private final UnfinishedPlans unfinishedPlans = new UnfinishedPlans();
   private final Runnable onClose;
 
   public ClientNode(
       Environment environment, ClientOptions options, Consumer<Fork> onFork, Runnable onClose) {
     var ticker = new Ticker(environment.scheduler());
-    var outages = new GroupOutages(environment);
+    this.outages = new GroupOutages(environment);
     this.environment = environment;
     this.options = options;
     this.dispatcher = new Dispatcher(environment.scheduler(), ticker, outages, options);
     Consumer<Fork> reportEvidence =
         fork -> Listeners.notifyListener(() -> options.evidenceListener().accept(fork.evidence()));
     this.sessions = new GroupSessions(environment, ticker, outages, onFork.andThen(reportEvidence));
-    this.router = new ZoneRouter(environment, ticker, dispatcher, sessions, options.timeout());
+    this.router = new ZoneRouter(environment, ticker, dispatcher, sessions);
     this.encoder =
         new BranchEncoder(
             environment.membership(), router::getShardMap, environment.keyring().getPrincipal());
@@ -95,8 +98,7 @@ public final class ClientNode implements ClientEndpoint {
             this::readLeases,
             this::readOutcomeAnswer);
     this.operations = new Operations(environment, dispatcher, sessions, router);
-    this.queries = new Queries(coordinator, router, encoder, operations);
-    this.snapshots = new SnapshotOpener(environment, dispatcher, sessions, router, encoder);
+
     this.onClose = onClose;
   }
 
@@ -159,16 +161,20 @@ public final class ClientNode implements ClientEndpoint {
 
   @Override
   public CompletableFuture<Void> awaitApplied(Outcome.Committed committed) {
-    return queries
-        .readParts(committed.decision(), Outcomes.parseOutcome(committed))
-        .thenAccept(BranchParts::checkApplied);
+    return runQueries(
+        queries ->
+            queries
+                .readParts(committed.decision(), Outcomes.parseOutcome(committed))
+                .thenAccept(BranchParts::checkApplied));
   }
 
   @Override
   public CompletableFuture<Compensation> compensate(DecisionId original) {
     encoder.routeDecision(original.toKey());
-    return new Compensator(coordinator, queries, /* allowsSkips= */ false)
-        .compensateDecision(original);
+    return runQueries(
+        queries ->
+            new Compensator(coordinator, queries, unfinishedPlans, /* allowsSkips= */ false)
+                .compensateDecision(original));
   }
 
   @Override
@@ -178,56 +184,70 @@ public final class ClientNode implements ClientEndpoint {
       throw FencelineException.createUpgradePending(
           "the compensation of a remainder", ProtocolVersion.V4);
     }
-    return new Compensator(coordinator, queries, /* allowsSkips= */ true)
-        .compensateDecision(original);
+    return runQueries(
+        queries ->
+            new Compensator(coordinator, queries, unfinishedPlans, /* allowsSkips= */ true)
+                .compensateDecision(original));
   }
 
   @Override
   public CompletableFuture<ResourceState> readResource(
       String resource, TimeWindow window, int leaseLimit) {
     admitRead(resource);
-    return queries.readResource(resource, window, leaseLimit);
+    return runQueries(queries -> queries.readResource(resource, window, leaseLimit));
   }
 
   @Override
   public CompletableFuture<FreeWindowPage> findFreeWindows(
       String resource, TimeWindow window, Duration minimumLength, int limit) {
     admitRead(resource);
-    return queries.findFreeWindows(resource, window, minimumLength, limit);
+    return runQueries(queries -> queries.findFreeWindows(resource, window, minimumLength, limit));
   }
 
   @Override
   public CompletableFuture<ReadSnapshot> openReadSnapshot(ResourceSelection selection) {
-    return snapshots.openSnapshot(selection);
+    return dispatcher
+        .createDeadline()
+        .runSteps(deadline -> createOpener(deadline).openSnapshot(selection));
   }
 
   @Override
   public ReadSnapshot resumeReadSnapshot(ResourceSelection selection, String pageToken) {
-    return snapshots.resumeSnapshot(selection, pageToken);
+    return createOpener(dispatcher.createDeadline()).resumeSnapshot(selection, pageToken);
   }
 
   @Override
   public CompletableFuture<HistoryPage> readHistory(String resource, long fromVersion, int limit) {
     admitRead(resource);
-    return queries.readHistory(resource, fromVersion, limit);
+    return runQueries(queries -> queries.readHistory(resource, fromVersion, limit));
   }
 
   @Override
   public CompletableFuture<DecisionLookup> lookUpDecision(DecisionId id) {
     admitRead(id.home());
-    return queries.lookUpDecision(id);
+    return runQueries(queries -> queries.lookUpDecision(id));
   }
 
   @Override
   public CompletableFuture<DecisionEffects> lookUpEffects(DecisionId id) {
-    return lookUpDecision(id).thenCompose(queries::readEffects);
+    admitRead(id.home());
+    return runQueries(queries -> queries.lookUpDecision(id).thenCompose(queries::readEffects));
   }
 
   @Override
   public CompletableFuture<Explanation> explainDecision(DecisionId id) {
-    return new Explainer(
-            getConfig(), router.getShardMap(), dispatcher, coordinator, queries, operations)
-        .explainDecision(id);
+    return dispatcher
+        .createDeadline(Explainer.computeLookupTimeout(options.timeout()))
+        .runSteps(
+            deadline ->
+                new Explainer(
+                        getConfig(),
+                        router.getShardMap(),
+                        dispatcher,
+                        coordinator,
+                        createQueries(deadline),
+                        operations)
+                    .explainDecision(id));
   }
 
   @Override
@@ -251,6 +271,11 @@ public final class ClientNode implements ClientEndpoint {
     dispatcher.admitCall();
   }
 
+  /** Counts the groups in which failed connections leave this client without a quorum. */
+  public int countUnreachableGroups() {
+    return outages.countGroups();
+  }
+
   void onKeyRetired(RuntimeException cause) {
     dispatcher.onKeyRetired(cause);
   }
@@ -270,13 +295,27 @@ public final class ClientNode implements ClientEndpoint {
     sessions.onDisconnected(connection);
   }
 
+  /** Gives all steps of {@code call} one timeout, and ends them if its future is cancelled. */
+  private <T> CompletableFuture<T> runQueries(Function<Queries, CompletableFuture<T>> call) {
+    return dispatcher.createDeadline().runSteps(deadline -> call.apply(createQueries(deadline)));
+  }
+
+  private Queries createQueries(CallDeadline deadline) {
+    return new Queries(coordinator, router, encoder, operations, deadline);
+  }
+
+  private SnapshotOpener createOpener(CallDeadline deadline) {
+    return new SnapshotOpener(environment, dispatcher, sessions, router, encoder, deadline);
+  }
+
   private CompletableFuture<OutcomeAnswer> readOutcomeAnswer(DecisionId id) {
-    return queries.readOutcomeAnswer(id);
+    return runQueries(queries -> queries.readOutcomeAnswer(id));
   }
 
   /** Reads more leases than the earlier effects of a branch can release. */
   private CompletableFuture<ResourceState> readLeases(String resource, TimeWindow window) {
-    return queries.readResource(resource, window, Limits.MAX_EFFECTS_PER_BRANCH);
+    return runQueries(
+        queries -> queries.readResource(resource, window, Limits.MAX_EFFECTS_PER_BRANCH));
   }
 
   /**

@@ -4,17 +4,11 @@ import dev.fenceline.protocol.wire.CommandAnswer;
 import dev.fenceline.protocol.wire.CommandRefusal;
 import dev.fenceline.protocol.wire.CommandReport;
 import dev.fenceline.protocol.wire.CommandState;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
-/** Summarizes the reports of a decision's commands on one resource, and waits for them. */
+/** Summarizes the reports of a decision's commands on one resource. */
 final class CommandAnswers {
-  private static final long FIRST_POLL_DELAY_MS = 10;
-  private static final long MAX_POLL_DELAY_MS = 500;
 
   /** The summary is the first of these that any command has. */
   private static final List<CommandState> PRECEDENCE =
@@ -46,29 +40,5 @@ final class CommandAnswers {
                 .min(Comparator.comparingInt(PRECEDENCE::indexOf))
                 .orElseThrow())
         .build();
-  }
-
-  static CompletableFuture<CommandAnswer> pollUntilSettled(
-      Supplier<CompletableFuture<CommandAnswer>> lookup, Duration waitTime) {
-    return pollUntilSettled(lookup, System.nanoTime() + waitTime.toNanos(), FIRST_POLL_DELAY_MS);
-  }
-
-  private static CompletableFuture<CommandAnswer> pollUntilSettled(
-      Supplier<CompletableFuture<CommandAnswer>> lookup, long deadlineNanos, long delayMs) {
-    return lookup
-        .get()
-        .thenCompose(
-            answer -> {
-              long remainingMs = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-              if (answer.getState() != CommandState.COMMAND_PENDING || remainingMs <= 0) {
-                return CompletableFuture.completedFuture(answer);
-              }
-              long nextDelayMs = Math.min(MAX_POLL_DELAY_MS, delayMs * 3 / 2);
-              return CompletableFuture.completedFuture(answer)
-                  .thenComposeAsync(
-                      unused -> pollUntilSettled(lookup, deadlineNanos, nextDelayMs),
-                      CompletableFuture.delayedExecutor(
-                          Math.min(delayMs, remainingMs), TimeUnit.MILLISECONDS));
-            });
   }
 }

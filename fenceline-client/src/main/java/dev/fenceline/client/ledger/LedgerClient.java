@@ -72,6 +72,7 @@ public final class LedgerClient implements AutoCloseable {
   private final ClusterDirectory directory;
 
   private final Duration timeout;
+  private final CommandWaits commandWaits = new CommandWaits();
   private final ShardSelector shards = new ShardSelector(this::sendToShard);
   private final Map<Integer, CompletableFuture<Principal>> recordShards = new ConcurrentHashMap<>();
   private final Map<Principal, CompletableFuture<ClockSample>> clockSamples =
@@ -268,7 +269,7 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<CommandAnswer> awaitCommandState(
       String resource, DecisionKey decision, long commitTimestamp, Duration waitTime) {
-    return CommandAnswers.pollUntilSettled(
+    return commandWaits.pollUntilSettled(
         () -> readCommandState(resource, decision, commitTimestamp), waitTime);
   }
 

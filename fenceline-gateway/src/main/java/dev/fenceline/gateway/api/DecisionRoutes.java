@@ -5,6 +5,7 @@ import static dev.fenceline.gateway.api.RequestJson.parseDecisionId;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.BranchId;
 import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Compensation;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.DecisionEffects;
@@ -45,6 +46,9 @@ public final class DecisionRoutes {
 
   /** Below the usual idle timeout of a proxy. */
   private static final long MAX_WAIT_MS = 30_000;
+
+  /** A wait ends with one more lookup. */
+  private static final Duration LAST_POLL_TIMEOUT = Duration.ofSeconds(5);
 
   private final Executor searchExecutor = LaunchedIdSearch.createExecutor();
   private final Scheduler scheduler;
@@ -217,6 +221,7 @@ public final class DecisionRoutes {
             "certificate_format",
             LAUNCH_ID_FIELD);
     Duration timeout = RequestJson.parseTimeout(body);
+    request.checkProxyTimeout(timeout);
     CertificateFormat format =
         RequestJson.parseCertificateFormat(body, client.getProtocolVersion());
     if (body.hasField("branches") == body.hasField("branch_ids")) {
@@ -322,7 +327,17 @@ public final class DecisionRoutes {
 
   private CompletableFuture<Response> abortDecision(Request request) {
     DecisionId id = parseDecisionId(client, request.parseBody());
-    return client.abort(id).thenApply(outcome -> finishDecision(id, outcome));
+    // A launch has passed the admission, so an overloaded client does not refuse its abort.
+    Decision launch =
+        launches.listLaunches(id).stream()
+            .filter(each -> each.getId().isDateImplicit() == id.isDateImplicit())
+            .findFirst()
+            .orElse(null);
+    CompletableFuture<Outcome> abort = launch == null ? client.abort(id) : launch.abort();
+    if (launch != null) {
+      launches.closeLaunch(launch);
+    }
+    return abort.thenApply(outcome -> finishDecision(id, outcome));
   }
 
   private Response finishDecision(DecisionId id, Outcome outcome) {
@@ -342,7 +357,8 @@ public final class DecisionRoutes {
     JsonFields body = request.parseBody();
     DecisionId id = parseDecisionId(client, body, "remainder");
     boolean isRemainder = body.hasField("remainder") && body.getBoolean("remainder");
-    return (isRemainder ? client.compensateRemainder(id) : client.compensate(id))
+    return request
+        .trackCall(isRemainder ? client.compensateRemainder(id) : client.compensate(id))
         .thenApply(result -> request.isRepeated() ? requireRecorded(id, result) : result)
         .thenApply(
             compensation ->
@@ -371,22 +387,22 @@ public final class DecisionRoutes {
     JsonFields query = request.parseQuery();
     DecisionId id = parseDecisionId(client, query, "include");
     if (!query.hasField("include")) {
-      return client
-          .lookUpDecision(id)
+      return request
+          .trackCall(client.lookUpDecision(id))
           .thenApply(lookup -> Response.ofJson(200, ResultJson.formatLookup(id, lookup)));
     }
     String included = query.getText("include");
     if (!included.equals("effects")) {
       throw new IllegalArgumentException("include=" + Names.quote(included) + "; expected effects");
     }
-    return client
-        .lookUpEffects(id)
+    return request
+        .trackCall(client.lookUpEffects(id))
         .thenApply(effects -> Response.ofJson(200, ResultJson.formatDecisionEffects(id, effects)));
   }
 
   private CompletableFuture<Response> explainDecision(Request request) {
-    return client
-        .explainDecision(parseDecisionId(client, request.parseQuery()))
+    return request
+        .trackCall(client.explainDecision(parseDecisionId(client, request.parseQuery())))
         .thenApply(
             explanation ->
                 Response.ofJson(
@@ -401,13 +417,21 @@ public final class DecisionRoutes {
         Duration.ofMillis(RequestJson.parseBoundedLong(query, "wait_ms", 0, 0, MAX_WAIT_MS));
     String resource = query.getText("resource");
     Names.checkResource(resource);
-    return client
-        .lookUpDecision(id)
+    request.setTimeout(
+        Collections.max(
+            List.of(waitTime.plus(LAST_POLL_TIMEOUT), ClientOptions.DEFAULTS.timeout())));
+    long endNanos = System.nanoTime() + waitTime.toNanos();
+    return request
+        .trackCall(client.lookUpDecision(id))
         .thenCompose(
             lookup ->
                 lookup.outcome().orElse(null) instanceof Outcome.Committed committed
-                    ? ledger
-                        .awaitCommandState(committed, resource, waitTime)
+                    ? request
+                        .trackCall(
+                            ledger.awaitCommandState(
+                                committed,
+                                resource,
+                                Duration.ofNanos(endNanos - System.nanoTime())))
                         .thenApply(answer -> formatCommands(resource, answer))
                     : CompletableFuture.completedFuture(formatMissingCommit(lookup)));
   }

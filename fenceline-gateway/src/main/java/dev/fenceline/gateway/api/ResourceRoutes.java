@@ -52,8 +52,8 @@ public final class ResourceRoutes {
     JsonFields query = request.parseQuery("limit").checkNames(List.of("from", "to", "limit"));
     int limit =
         (int) parseBoundedLong(query, "limit", Limits.MAX_PAGE_SIZE, 0, Limits.MAX_PAGE_SIZE);
-    return client
-        .readResource(getResource(request), RequestJson.parseWindow(query), limit)
+    return request
+        .trackCall(client.readResource(getResource(request), RequestJson.parseWindow(query), limit))
         .thenApply(state -> Response.ofJson(200, ResultJson.formatResource(state)));
   }
 
@@ -64,7 +64,8 @@ public final class ResourceRoutes {
     int limit =
         (int) parseBoundedLong(query, "limit", DEFAULT_HISTORY_LIMIT, 1, Limits.MAX_PAGE_SIZE);
     return ResponseFormatter.formatAsync(
-        client.readHistory(getResource(request), fromVersion, limit), ResultJson::formatHistory);
+        request.trackCall(client.readHistory(getResource(request), fromVersion, limit)),
+        ResultJson::formatHistory);
   }
 
   private CompletableFuture<Response> findFreeWindows(Request request) {
@@ -78,8 +79,8 @@ public final class ResourceRoutes {
         (int)
             parseBoundedLong(
                 query, "limit", FreeWindowPage.MAX_WINDOWS, 1, FreeWindowPage.MAX_WINDOWS);
-    return client
-        .findFreeWindows(getResource(request), window, minimumLength, limit)
+    return request
+        .trackCall(client.findFreeWindows(getResource(request), window, minimumLength, limit))
         .thenApply(page -> Response.ofJson(200, ResultJson.formatWindows(page)));
   }
 

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -58,16 +59,28 @@ public record SnapshotQuery<T>(
   /** Reads the first page of a new snapshot, or the page of the request's token. */
   public CompletableFuture<Result<T>> readPage(
       FencelineClient client, ResourceSelection selection, PageRequest request) {
-    return request
-        .token()
-        .map(token -> client.resumeReadSnapshot(selection, token))
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> client.openReadSnapshot(selection))
-        .thenCompose(
-            snapshot ->
-                pageReader
-                    .apply(snapshot, request)
-                    .thenApply(page -> new Result<>(snapshot.getCursor(), page)));
+    return readPage(client, selection, request, _ -> {});
+  }
+
+  /** {@code callTracker} gets the future of each call, and may fail it to end that call. */
+  CompletableFuture<Result<T>> readPage(
+      FencelineClient client,
+      ResourceSelection selection,
+      PageRequest request,
+      Consumer<CompletableFuture<?>> callTracker) {
+    CompletableFuture<ReadSnapshot> opening =
+        request
+            .token()
+            .map(token -> client.resumeReadSnapshot(selection, token))
+            .map(CompletableFuture::completedFuture)
+            .orElseGet(() -> client.openReadSnapshot(selection));
+    callTracker.accept(opening);
+    return opening.thenCompose(
+        snapshot -> {
+          CompletableFuture<SnapshotPage<T>> reading = pageReader.apply(snapshot, request);
+          callTracker.accept(reading);
+          return reading.thenApply(page -> new Result<>(snapshot.getCursor(), page));
+        });
   }
 
   /** Formats the items of several pages: sorted by name, and with one item for each resource. */

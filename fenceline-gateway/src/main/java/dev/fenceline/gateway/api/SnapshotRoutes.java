@@ -3,6 +3,7 @@ package dev.fenceline.gateway.api;
 import static dev.fenceline.gateway.api.RequestJson.parseBoundedLong;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.PageRequest;
 import dev.fenceline.client.ResourceSelection;
@@ -55,16 +56,18 @@ public final class SnapshotRoutes {
   }
 
   /** A request's fields, and the resources that they select. */
-  private record Parameters(JsonFields fields, ResourceSelection selection) {}
+  private record Parameters(Request request, JsonFields fields, ResourceSelection selection) {}
 
   private static Parameters parseQuery(Request request, String... otherNames) {
     JsonFields fields = checkNames(request.parseQuery("limit", "min_seconds"), otherNames);
-    return new Parameters(fields, ResourceSelection.ofPrefix(fields.getText("prefix", "")));
+    return new Parameters(
+        request, fields, ResourceSelection.ofPrefix(fields.getText("prefix", "")));
   }
 
   private static Parameters parseBody(Request request, String... otherNames) {
     JsonFields fields = checkNames(request.parseBody(), otherNames);
     return new Parameters(
+        request,
         fields,
         ResourceSelection.ofResources(fields.getList("resources", SnapshotRoutes::parseName)));
   }
@@ -107,11 +110,15 @@ public final class SnapshotRoutes {
             (int)
                 parseBoundedLong(fields, "limit", PageRequest.MAX_LIMIT, 1, PageRequest.MAX_LIMIT),
             Optional.of(fields.getText("page_token", "")).filter(token -> !token.isEmpty()));
+    parameters.request().setTimeout(ClientOptions.DEFAULTS.timeout());
     int group = findFirstGroup(parameters.selection());
     permits.acquire(group);
     return ResponseFormatter.formatAsync(
             CompletableFuture.completedFuture(page)
-                .thenCompose(request -> query.readPage(client, parameters.selection(), request)),
+                .thenCompose(
+                    _ ->
+                        query.readPage(
+                            client, parameters.selection(), page, parameters.request()::trackCall)),
             query::formatResult)
         .whenComplete((_, _) -> permits.release(group));
   }

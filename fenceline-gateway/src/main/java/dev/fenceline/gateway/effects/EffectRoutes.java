@@ -1,5 +1,6 @@
 package dev.fenceline.gateway.effects;
 
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.internal.NettyClients;
@@ -20,8 +21,11 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -29,7 +33,8 @@ import java.util.function.Supplier;
 public final class EffectRoutes {
   private final Supplier<ClusterDirectory> directory;
   private final Principal coordinator;
-  private final ClusterOperations operations;
+  private final MembershipBarrier barrier;
+  private final Set<Integer> connectedGroups = ConcurrentHashMap.newKeySet();
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("effect-streams", true), EpollIoHandler.newFactory());
@@ -44,7 +49,7 @@ public final class EffectRoutes {
       PrometheusRegistry registry) {
     this.directory = directory;
     this.coordinator = coordinator;
-    this.operations = operations;
+    barrier = new MembershipBarrier(operations);
     consumers =
         new ConsumerPool(
             eventLoops.next(),
@@ -93,18 +98,29 @@ public final class EffectRoutes {
         && !Cursor.isOfSnapshot(cursorText)) {
       throw new IllegalArgumentException("expected the field terminal or prefix");
     }
-    ClusterConfig config = directory.get().getConfig();
-    String prefix = parsePrefix(config, query);
-    var groups =
-        new WatchedGroups(
+    request.setTimeout(ClientOptions.DEFAULTS.timeout());
+    IntFunction<CompletableFuture<Void>> learnChanges =
+        group -> request.trackCall(barrier.learnChanges(group));
+    return WatchedGroups.selectGroups(
             () -> directory.get().getConfig(),
             coordinator,
-            prefix,
-            group -> MembershipBarrier.learnChanges(operations, group));
-    return groups
-        .resolveCursor(cursorText)
+            config -> parsePrefix(config, query),
+            learnChanges)
         .thenCompose(
-            cursor -> hub.openWatch(cursor, new EffectFilter(prefix, cursor.snapshot()), groups));
+            groups ->
+                groups
+                    .resolveCursor(cursorText)
+                    .thenCompose(cursor -> request.trackCall(openWatch(cursor, groups))));
+  }
+
+  private CompletableFuture<Response> openWatch(Cursor cursor, WatchedGroups groups) {
+    for (int group : cursor.groups()) {
+      if (connectedGroups.add(group)) {
+        // The metrics and the proxy's routing cover only the groups that the client has used.
+        var _ = barrier.learnChanges(group);
+      }
+    }
+    return hub.openWatch(cursor, new EffectFilter(groups.getPrefix(), cursor.snapshot()), groups);
   }
 
   /** Returns the prefix of the names that match both {@code terminal} and {@code prefix}. */
@@ -115,7 +131,7 @@ public final class EffectRoutes {
     }
     String terminal = query.getText("terminal");
     if (!config.terminals().containsKey(terminal)) {
-      throw new IllegalArgumentException("unknown terminal " + Names.quote(terminal));
+      throw new WatchedGroups.UnknownTerminalException("unknown terminal " + Names.quote(terminal));
     }
     if (terminal.startsWith(prefix)) {
       return terminal + "/";

@@ -48,6 +48,7 @@ final class Watch {
   private final IntFunction<GroupFeeds> getFeeds;
   private final CompletableFuture<Response> response = new CompletableFuture<>();
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
+  private final long startNanos = System.nanoTime();
 
   /** By group. */
   private final List<Follower> followers = new ArrayList<>();
@@ -57,7 +58,7 @@ final class Watch {
   private @Nullable Problem failure;
   private int nextFollowerIndex;
   private boolean isWritePending;
-  private long startNanos;
+
   private long writeNanos;
   private long heartbeatNanos;
 
@@ -84,7 +85,6 @@ final class Watch {
 
   void followGroups(List<Position> positions) {
     if (failure == null) {
-      startNanos = System.nanoTime();
       addFollowers(positions);
       sendEvents();
     }
@@ -147,7 +147,8 @@ final class Watch {
     Problem problem = StreamFailures.createProblem(cause, filter.snapshot() != null);
     failure = problem;
     leaveGroups();
-    if (response.completeExceptionally(problem)) {
+    response.completeExceptionally(problem);
+    if (response.isCompletedExceptionally()) {
       closure.complete(null);
     } else if (connection != null) {
       connection.output().closeWithProblem(problem);

@@ -57,11 +57,17 @@ final class WatchHub {
     PeriodicTasks.scheduleTask(eventLoop, TICK_INTERVAL, this::onTick);
   }
 
-  /** Any thread may call it. Each tick adds the new groups of {@code selection} to the watch. */
+  /**
+   * Any thread may call it. Each tick adds the new groups of {@code selection} to the watch.
+   * Failing the returned future ends a watch that has not started.
+   */
   CompletableFuture<Response> openWatch(
       Cursor cursor, EffectFilter filter, GroupSelection selection) {
-    return CompletableFuture.completedFuture(cursor)
-        .thenComposeAsync(start -> addWatch(start, filter, selection), eventLoop);
+    var watch = new Watch(eventLoop, filter, selection, this::getFeeds);
+    CompletableFuture.runAsync(() -> addWatch(watch, cursor, selection), eventLoop)
+        .thenCompose(_ -> watch.getResponse())
+        .whenCompleteAsync((_, failure) -> endIfFailed(watch, failure), eventLoop);
+    return watch.getResponse();
   }
 
   /**
@@ -113,15 +119,13 @@ final class WatchHub {
     nextPassNanos = 2 * System.nanoTime() - startNanos;
   }
 
-  private CompletableFuture<Response> addWatch(
-      Cursor cursor, EffectFilter filter, GroupSelection selection) {
+  private void addWatch(Watch watch, Cursor cursor, GroupSelection selection) {
     if (stopCause != null) {
       throw stopCause;
     }
     if (watches.size() == MAX_WATCHES) {
       evictBlockedWatch();
     }
-    var watch = new Watch(eventLoop, filter, selection, this::getFeeds);
     watches.add(watch);
     watch.getClosure().thenRun(() -> watches.remove(watch));
     if (cursor.positions().isEmpty()) {
@@ -132,7 +136,6 @@ final class WatchHub {
     } else {
       watch.followGroups(cursor.positions());
     }
-    return watch.getResponse();
   }
 
   /** Any thread may call it. A failure ends {@code watch} without waiting for its other groups. */

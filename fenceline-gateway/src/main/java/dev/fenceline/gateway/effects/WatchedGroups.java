@@ -18,13 +18,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the groups of one watch, and follows changes of the configuration. */
 final class WatchedGroups implements GroupSelection {
+  /** The request is invalid, unless the gateway has missed the terminal's addition. */
+  static final class UnknownTerminalException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    UnknownTerminalException(String message) {
+      super(message);
+    }
+  }
+
   private final Supplier<ClusterConfig> currentConfig;
   private final Principal coordinator;
   private final String prefix;
@@ -48,19 +59,54 @@ final class WatchedGroups implements GroupSelection {
   }
 
   /**
+   * Selects the groups of the prefix that {@code prefixParser} returns. The gateway may have missed
+   * a terminal or a grant, so it learns a group's changes before it refuses either.
+   */
+  static CompletableFuture<WatchedGroups> selectGroups(
+      Supplier<ClusterConfig> currentConfig,
+      Principal coordinator,
+      Function<ClusterConfig, String> prefixParser,
+      IntFunction<CompletableFuture<Void>> learnChanges) {
+    Supplier<WatchedGroups> selector =
+        () -> {
+          var groups =
+              new WatchedGroups(
+                  currentConfig,
+                  coordinator,
+                  prefixParser.apply(currentConfig.get()),
+                  learnChanges);
+          groups.listOriginalGroups();
+          return groups;
+        };
+    try {
+      return CompletableFuture.completedFuture(selector.get());
+    } catch (UnknownTerminalException | Problem refusal) {
+      ClusterConfig known = currentConfig.get();
+      int grantedGroup =
+          IntStream.range(0, known.groupCount())
+              .filter(group -> known.hasGrantInGroup(coordinator, group))
+              .findFirst()
+              .orElseThrow(() -> refusal);
+      return learnChanges.apply(grantedGroup).thenApply(_ -> selector.get());
+    }
+  }
+
+  String getPrefix() {
+    return prefix;
+  }
+
+  /**
    * Like {@link #parseCursor}. Where an outdated configuration would reject a valid cursor, drop
    * one of its groups, or miss a head, it first runs {@code learnChanges} in a selected group.
    * Every group has applied a move's start before its target has an effect.
    */
   CompletableFuture<Cursor> resolveCursor(String text) {
     List<Integer> groups = listGroups();
-    if (text.equals("now")) {
-      groups.forEach(this::checkGrant);
-    } else if (!Cursor.mayFollowChange(text, groups)) {
+    if (!text.equals("now") && !Cursor.mayFollowChange(text, groups)) {
       try {
         return CompletableFuture.completedFuture(parseCursor(text));
-      } catch (MovedZoneStreams.UncoveredPrefixException _) {
-        // A missed move may have emptied the groups that the cursor lacks.
+      } catch (MovedZoneStreams.UncoveredPrefixException | Problem _) {
+        // A missed change may have emptied the groups that the cursor lacks, or granted a group.
       }
     }
     return learnChanges
@@ -246,7 +292,7 @@ final class WatchedGroups implements GroupSelection {
             .filter(name -> name.startsWith(prefix) || prefix.startsWith(name + "/"))
             .toList();
     if (terminals.isEmpty()) {
-      throw new IllegalArgumentException("no terminal matches prefix " + Names.quote(prefix));
+      throw new UnknownTerminalException("no terminal matches prefix " + Names.quote(prefix));
     }
     Set<Integer> groups = new TreeSet<>();
     terminals.stream()

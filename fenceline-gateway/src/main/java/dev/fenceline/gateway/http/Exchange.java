@@ -20,8 +20,10 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ final class Exchange {
   private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
   private static final int BODY_TIMEOUT_SECONDS = 30;
 
+  /** Lets a call's own timeout fire first, whose message names its cause. */
+  private static final Duration TIMEOUT_MARGIN = Duration.ofMillis(500);
+
   private record Upload(Router.Call call, RequestBody body, Future<?> timeout) {}
 
   private final SocketChannel channel;
@@ -52,8 +57,9 @@ final class Exchange {
   private boolean isKeepAlive;
   private boolean isContinueExpected;
   private @Nullable Upload upload;
+  private @Nullable Request runningRequest;
   private boolean isRequestRead;
-  private boolean isHandlerRunning;
+
   private boolean isResponseWritten;
 
   /** {@code onFinish} runs once the connection is ready for another request. */
@@ -104,11 +110,19 @@ final class Exchange {
   }
 
   boolean isHandlerRunning() {
-    return isHandlerRunning;
+    return runningRequest != null;
+  }
+
+  /** Ends the work for a client that has gone. */
+  void onDisconnected() {
+    discardBody();
+    if (runningRequest != null) {
+      runningRequest.cancelCalls("the client has closed the connection");
+    }
   }
 
   /** Frees an incomplete body. */
-  void discardBody() {
+  private void discardBody() {
     if (upload != null) {
       upload.timeout().cancel(false);
       upload = null;
@@ -166,14 +180,27 @@ final class Exchange {
 
   private void runHandler(Router.Call call) {
     boolean isReadOnly = !call.needsBody();
-    isHandlerRunning = true;
-    router
-        .runCall(call)
-        .thenAcceptAsync(response -> onResponse(response, isReadOnly), channel.eventLoop());
+    Request request = call.request();
+    runningRequest = request;
+    CompletableFuture<Response> pending = router.runCall(call);
+    Duration timeout = request.getTimeout();
+    if (timeout != null) {
+      Future<?> timer =
+          channel
+              .eventLoop()
+              .schedule(
+                  () ->
+                      request.cancelCalls(
+                          "the request's steps have timed out after " + timeout.toMillis() + " ms"),
+                  timeout.plus(TIMEOUT_MARGIN).toNanos(),
+                  TimeUnit.NANOSECONDS);
+      pending.thenRun(() -> timer.cancel(false));
+    }
+    pending.thenAcceptAsync(response -> onResponse(response, isReadOnly), channel.eventLoop());
   }
 
   private void onResponse(Response response, boolean isReadOnly) {
-    isHandlerRunning = false;
+    runningRequest = null;
     reservation.release();
     switch (response) {
       case Response.Events events -> startEvents(events);

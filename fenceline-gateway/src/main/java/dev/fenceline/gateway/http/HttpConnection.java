@@ -58,7 +58,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (exchange != null) {
-      exchange.discardBody();
+      exchange.onDisconnected();
       drain.removeExchange(exchange);
     }
   }

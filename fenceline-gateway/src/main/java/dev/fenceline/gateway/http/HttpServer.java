@@ -7,11 +7,16 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedWriteHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -41,6 +46,9 @@ public final class HttpServer implements AutoCloseable {
   private final IntSupplier maxCursorBytes;
   private final Supplier<@Nullable SslContext> tlsContext;
   private final Duration idleTimeout;
+  private final EventLoopGroup handshakeLoops =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("http-handshakes", true), EpollIoHandler.newFactory());
   private final Channel listener;
 
   /** The connection of an event stream closes on another thread. */
@@ -87,7 +95,7 @@ public final class HttpServer implements AutoCloseable {
     this.idleTimeout = idleTimeout;
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(eventLoop)
+            .group(eventLoop, handshakeLoops)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(
@@ -97,12 +105,13 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    acceptConnection(channel, router);
+                    acceptConnection(channel, eventLoop, router);
                   }
                 })
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
+      handshakeLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       throw new IOException(
           "the gateway cannot listen on " + address + ": " + binding.cause(), binding.cause());
     }
@@ -128,18 +137,23 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
+    handshakeLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void acceptConnection(SocketChannel channel, Router router) {
+  private void acceptConnection(SocketChannel channel, EventLoop eventLoop, Router router) {
     if (connectionCount.get() >= MAX_CONNECTIONS) {
       channel.close();
       return;
     }
     connectionCount.incrementAndGet();
     channel.closeFuture().addListener(future -> connectionCount.decrementAndGet());
-    SslContext context = tlsContext.get();
-    if (context != null) {
-      channel.pipeline().addLast(context.newHandler(channel.alloc()), new ChunkedWriteHandler());
+    Handshake.startHandshake(
+        channel, tlsContext.get(), eventLoop, () -> addHttpHandlers(channel, router));
+  }
+
+  private void addHttpHandlers(SocketChannel channel, Router router) {
+    if (channel.pipeline().get(SslHandler.class) != null) {
+      channel.pipeline().addLast(new ChunkedWriteHandler());
     }
     var decoder = new SerialRequestDecoder(maxCursorBytes.getAsInt());
     channel

@@ -11,8 +11,10 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,11 @@ public final class Request {
   private final QueryStringDecoder target;
   private final HttpHeaders headers;
   private byte[] body = {};
+
+  /** Completes once the request has timed out, or its client has gone. */
+  private final CompletableFuture<Problem> cancellation = new CompletableFuture<>();
+
+  private @Nullable Duration timeout;
 
   Request(HttpRequest request) {
     if (!StandardCharsets.US_ASCII.newEncoder().canEncode(request.uri())) {
@@ -46,6 +53,37 @@ public final class Request {
 
   void setBody(byte[] body) {
     this.body = body;
+  }
+
+  /**
+   * Limits the calls of {@link #trackCall} together. Call it before the handler has any effect,
+   * since it throws if a proxy must repeat the request with a longer timeout.
+   */
+  public void setTimeout(Duration newTimeout) {
+    checkProxyTimeout(newTimeout);
+    timeout = newTimeout;
+  }
+
+  /** Like {@link #setTimeout}, for one call that observes {@code callTimeout} by itself. */
+  public void checkProxyTimeout(Duration callTimeout) {
+    ProxyRouting.checkTimeout(getHeader(ProxyRouting.HOP_HEADER), callTimeout);
+  }
+
+  /**
+   * Fails {@code call} once the request has timed out or its client has gone. Pass the future that
+   * the client has returned, and no dependent one. Any thread may call this.
+   */
+  public <T> CompletableFuture<T> trackCall(CompletableFuture<T> call) {
+    var _ = cancellation.thenAccept(call::completeExceptionally);
+    return call;
+  }
+
+  @Nullable Duration getTimeout() {
+    return timeout;
+  }
+
+  void cancelCalls(String cause) {
+    cancellation.complete(Problem.fromCode("UNAVAILABLE", cause));
   }
 
   public String getMethod() {

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ public final class Router {
   private static final String SCHEME = "Bearer ";
 
   private final Supplier<Tokens> tokens;
+  private final ProxyRouting proxyRouting;
   private final Counter tokenRequests;
   private final Histogram durations;
   private final List<Route> routes = new ArrayList<>();
@@ -42,7 +45,9 @@ public final class Router {
   private volatile boolean isDraining;
   private volatile @Nullable Problem stopCause;
 
-  public Router(Supplier<Tokens> tokens, PrometheusRegistry registry) {
+  public Router(
+      Supplier<Tokens> tokens, IntSupplier unreachableGroupCount, PrometheusRegistry registry) {
+    proxyRouting = new ProxyRouting(unreachableGroupCount);
     this.tokens = tokens;
     tokenRequests =
         Counter.builder()
@@ -68,7 +73,18 @@ public final class Router {
 
   /** In {@code template}, {@code {name}} matches one segment. */
   public void addRoute(String method, String template, Access access, Handler handler) {
-    routes.add(new Route(method, template, compileTemplate(template), access, handler));
+    Handler routed =
+        request -> {
+          proxyRouting.checkGateway(request);
+          return handler.handleRequest(request);
+        };
+    routes.add(
+        new Route(
+            method,
+            template,
+            compileTemplate(template),
+            access,
+            access == Access.METRICS ? handler : routed));
   }
 
   /** Exports zero counts for a route's failures. Prometheus ignores a series' first value. */
@@ -138,24 +154,25 @@ public final class Router {
     }
     return future.handle(
         (result, failure) -> {
-          Response response =
-              failure == null
-                  ? result
-                  : createProblem(failure).toResponse(call.request().isRepeated());
+          Response response = failure == null ? result : formatFailure(failure, call.request());
           int status = response instanceof Response.Complete complete ? complete.status() : 200;
           durations
               .labelValues(routeLabel, Integer.toString(status))
               .observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
           return response instanceof Response.Events events
-              ? closeOnRevocation(events, call.request())
+              ? superviseStream(events, call.request())
               : response;
         });
   }
 
-  private Problem createProblem(Throwable failure) {
+  private Response formatFailure(Throwable failure, Request request) {
+    if (failure instanceof ProxyRouting.Redirect redirect) {
+      return redirect.toResponse();
+    }
     Problem problem = Problem.fromFailure(failure);
     Problem cause = stopCause;
-    return cause != null && problem.getCode().equals("CLOSED") ? cause : problem;
+    return (cause != null && problem.getCode().equals("CLOSED") ? cause : problem)
+        .toResponse(request.isRepeated());
   }
 
   private static CompletableFuture<Response> refuseRoute(
@@ -192,23 +209,29 @@ public final class Router {
         : null;
   }
 
-  /** Closes the stream within 1 s once the token of {@code request} loses its read access. */
-  private Response.Events closeOnRevocation(Response.Events events, Request request) {
+  /**
+   * Closes the stream within 1 s once the token of {@code request} loses its read access, or its
+   * proxy should route it again.
+   */
+  private Response.Events superviseStream(Response.Events events, Request request) {
     if (isPublic(request)) {
       return events;
     }
     return new Response.Events(
         events.eventLoop(),
         stream -> {
-          Runnable checkToken =
+          BooleanSupplier isMisrouted = proxyRouting.createStreamCheck(request);
+          Runnable checkStream =
               () -> {
                 Token token = findToken(request);
-                if (token == null || token.access() == Access.METRICS) {
+                if (token == null
+                    || token.access() == Access.METRICS
+                    || isMisrouted.getAsBoolean()) {
                   stream.abortConnection();
                 }
               };
           Future<?> check =
-              PeriodicTasks.scheduleTask(events.eventLoop(), Duration.ofSeconds(1), checkToken);
+              PeriodicTasks.scheduleTask(events.eventLoop(), Duration.ofSeconds(1), checkStream);
           stream.addCloseListener(() -> check.cancel(false));
           events.producer().accept(stream);
         });

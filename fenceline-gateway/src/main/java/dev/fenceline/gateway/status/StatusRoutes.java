@@ -2,6 +2,7 @@ package dev.fenceline.gateway.status;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fenceline.client.BranchId;
+import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.Explanation;
 import dev.fenceline.client.FencelineClient;
@@ -80,23 +81,26 @@ public final class StatusRoutes implements AutoCloseable {
 
   private CompletableFuture<Response> readDecision(Request request) {
     DecisionId id = RequestJson.parseDecisionId(client, request.parseQuery());
-    return client
-        .explainDecision(id)
+    request.setTimeout(ClientOptions.DEFAULTS.timeout());
+    return request
+        .trackCall(client.explainDecision(id))
         .thenCompose(
             explanation ->
-                readIsCompensated(explanation)
+                readIsCompensated(request, explanation)
                     .thenApply(isCompensated -> formatDecision(id, explanation, isCompensated)));
   }
 
   /** The result is empty if the home group does not answer. */
-  private CompletableFuture<Optional<Boolean>> readIsCompensated(Explanation explanation) {
+  private CompletableFuture<Optional<Boolean>> readIsCompensated(
+      Request request, Explanation explanation) {
     if (!(explanation.outcome().orElse(null) instanceof Outcome.Committed committed)) {
       return CompletableFuture.completedFuture(Optional.of(false));
     }
     DecisionId original = committed.decision();
     return CompletableFuture.completedFuture(original.withDate(original.date()).toCompensationId())
-        .thenCompose(client::readOutcome)
-        .thenApply(outcome -> Optional.of(outcome.orElse(null) instanceof Outcome.Committed))
+        .thenCompose(id -> request.trackCall(client.lookUpDecision(id)))
+        .thenApply(
+            lookup -> Optional.of(lookup.outcome().orElse(null) instanceof Outcome.Committed))
         .exceptionally(_ -> Optional.empty());
   }
 

@@ -31,7 +31,7 @@ class DecisionRoutesTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    var router = new Router(() -> Tokens.ofDefault("token"), new PrometheusRegistry());
+    var router = new Router(() -> Tokens.ofDefault("token"), () -> 0, new PrometheusRegistry());
     new DecisionRoutes(null, this::checkCapacity, null, new ManualScheduler(), null)
         .addRoutes(router);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);

@@ -47,7 +47,7 @@ class ResourceRoutesTest {
   @BeforeEach
   void startServer(@TempDir Path root) throws IOException {
     var generator = new ClusterGenerator(ClusterLayout.createLocal(1, 1, 1, 1, 7000), Map.of());
-    var router = new Router(() -> Tokens.ofDefault("token"), new PrometheusRegistry());
+    var router = new Router(() -> Tokens.ofDefault("token"), () -> 0, new PrometheusRegistry());
     new ResourceRoutes(createClient(generator.writeTo(root).getConfig())).addRoutes(router);
     router.addPublicRoute(
         "/livez",

@@ -208,7 +208,7 @@ class WatchHubTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    var router = new Router(() -> Tokens.ofDefault("token"), new PrometheusRegistry());
+    var router = new Router(() -> Tokens.ofDefault("token"), () -> 0, new PrometheusRegistry());
     router.addPublicRoute(
         "/events",
         request -> {

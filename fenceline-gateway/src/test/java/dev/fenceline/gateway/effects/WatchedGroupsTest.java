@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -86,6 +87,47 @@ final class WatchedGroupsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(groups::pollNewGroups)
         .withMessageContaining("now also selects the groups [2]");
+  }
+
+  @Test
+  void learnsAMissedTerminalBeforeItRefusesAPrefix() throws IOException {
+    createCluster("T01", "T02");
+    barrier = new CompletableFuture<>();
+    CompletableFuture<Cursor> cursor = resolveCursor("T03/", "2:1");
+
+    var terminal = TerminalAddition.newBuilder().setName("T03").addGroups(2).addCoordinators(0);
+    applyChange(MembershipChange.newBuilder().setTerminal(terminal));
+    barrier.complete(null);
+
+    assertThat(cursor.join().groups()).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "T09/, now, no terminal matches",
+    "T02/, now, no grant",
+    "T02/quay/, start, no grant",
+    "T01/, now, shares group=0",
+    "T01/, start, shares group=0"
+  })
+  void refusesAPrefixOnceItsConfigurationIsCurrent(String prefix, String text, String message)
+      throws IOException {
+    createCluster("T01");
+    applyChange(
+        MembershipChange.newBuilder()
+            .setTerminal(TerminalAddition.newBuilder().setName("T03").addGroups(0)));
+    barrier = new CompletableFuture<>();
+    CompletableFuture<Cursor> cursor = resolveCursor(prefix, text);
+    assertThat(cursor).isNotDone();
+
+    barrier.complete(null);
+
+    assertThatThrownBy(cursor::join).hasMessageContaining(message);
+  }
+
+  private CompletableFuture<Cursor> resolveCursor(String prefix, String text) {
+    return WatchedGroups.selectGroups(() -> config, COORDINATOR, _ -> prefix, _ -> barrier)
+        .thenCompose(groups -> groups.resolveCursor(text));
   }
 
   @Test

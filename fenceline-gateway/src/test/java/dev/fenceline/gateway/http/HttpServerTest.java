@@ -26,7 +26,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -47,8 +46,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP framing and memory limits, over raw loopback sockets. */
 class HttpServerTest {
@@ -67,6 +66,7 @@ class HttpServerTest {
   private final AtomicLong nanos = new AtomicLong();
   private final CompletableFuture<Response> pendingResponse = new CompletableFuture<>();
   private HttpServer server;
+  private volatile int unreachableGroupCount;
   private volatile @Nullable SslContext tlsContext;
   private SocketFactory socketFactory = SocketFactory.getDefault();
 
@@ -77,10 +77,34 @@ class HttpServerTest {
   }
 
   private void startServer(Duration idleTimeout, int maxFileBytes) throws IOException {
-    var router = new Router(() -> Tokens.ofDefault("token"), new PrometheusRegistry());
+    var router =
+        new Router(
+            () -> Tokens.ofDefault("token"), () -> unreachableGroupCount, new PrometheusRegistry());
     router.addPublicRoute("/livez", _ -> createResponse("alive".getBytes(US_ASCII)));
     router.addPublicRoute("/large", _ -> createResponse(new byte[BufferBudget.MAX_BYTES * 2 / 5]));
     router.addPublicRoute("/pending", _ -> pendingResponse);
+    router.addPublicRoute("/tracked", request -> request.trackCall(pendingResponse));
+    router.addPublicRoute(
+        "/steps",
+        request -> {
+          request.setTimeout(Duration.ofMillis(1));
+          return request
+              .trackCall(new CompletableFuture<>())
+              .exceptionally(_ -> null)
+              .thenCompose(_ -> request.trackCall(pendingResponse));
+        });
+    router.addRoute(
+        "GET",
+        "/wait",
+        request -> {
+          request.checkProxyTimeout(
+              Duration.ofSeconds(request.parseQuery("seconds").getLong("seconds", 1)));
+          return createResponse(new byte[0]);
+        });
+    router.addRoute(
+        "GET",
+        "/events",
+        _ -> CompletableFuture.completedFuture(new Response.Events(eventLoops.next(), _ -> {})));
     router.addRoute(
         "POST",
         "/echo",
@@ -118,6 +142,63 @@ class HttpServerTest {
         .contains("connection: close", "x-accel-buffering: no")
         .doesNotContain("chunked");
     assertThat(readToEnd(socket)).startsWith("event: error\n").endsWith("}\n\n");
+  }
+
+  @Test
+  void endsTheCallOfAClientThatHasGone() throws IOException {
+    sendText("GET /tracked HTTP/1.1\r\n\r\n").close();
+
+    await().until(pendingResponse::isCompletedExceptionally);
+  }
+
+  @Test
+  void givesAllCallsOfARequestOneTimeout() throws IOException {
+    assertThat(readToEnd(sendText("GET /steps HTTP/1.0\r\n\r\n")))
+        .startsWith("HTTP/1.1 503")
+        .contains("timed out after 1 ms");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "first, 0, 10,",
+    "first, 2, 10, @second",
+    "second 2, 1, 10,",
+    "second 2, 2, 10, @last",
+    "last, 2, 10,",
+    "first, 0, 11, @wait_42s",
+    "last, 2, 41, @wait_612s",
+    "wait, 2, 600,"
+  })
+  void redirectsAProxysRequest(String hop, int groupCount, int seconds, @Nullable String location)
+      throws IOException {
+    unreachableGroupCount = groupCount;
+    String request =
+        "GET /wait?seconds=" + seconds + " HTTP/1.1\r\nAuthorization: Bearer token\r\n";
+
+    assertThat(readHead(sendText(request + "Fenceline-Hop: " + hop + "\r\n\r\n")))
+        .contains(location == null ? "HTTP/1.1 200" : "X-Accel-Redirect: " + location);
+    assertThat(readHead(sendText(request + "\r\n"))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void endsAProxysStreamOnceAGroupIsUnreachable() throws IOException {
+    Socket socket =
+        sendText(
+            "GET /events HTTP/1.1\r\nAuthorization: Bearer token\r\nFenceline-Hop: first\r\n\r\n");
+    assertThat(readHead(socket)).startsWith("HTTP/1.1 200");
+
+    unreachableGroupCount = 1;
+
+    assertThat(readToEnd(socket)).isEmpty();
+  }
+
+  @Test
+  void refusesPlainHttpOnATlsPortWithItsCause(@TempDir Path directory) throws Exception {
+    tlsContext = TestCertificates.createContext(directory);
+
+    assertThat(readToEnd(sendText(createChunkedRequest(1 << 20))))
+        .startsWith("HTTP/1.1 400")
+        .contains("only HTTPS");
   }
 
   @Test
@@ -302,9 +383,6 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Handshakes run on the thread that serves commits",
-      withExceptions = SocketTimeoutException.class)
   void completesAHandshakeWhileTheRequestThreadIsBusy(@TempDir Path directory) throws Exception {
     enableTls(directory);
     var release = new CompletableFuture<Void>();

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,6 +196,48 @@ final class CompensationScenarioTest {
         .returns(REVERSED, Compensation::status)
         .returns(List.of(), Compensation::skippedEffects);
     assertThat(scenario.readHolders(0, 1)).isEmpty();
+  }
+
+  @Test
+  void commitsNothingAfterItsCallIsCancelled() {
+    commitEffects("booking", acquireLease(BERTH, 100, 200));
+
+    getClient(1).compensate(Scenario.createId("booking")).cancel(false);
+    scenario.cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.readHolders(0, 1)).hasSize(1);
+  }
+
+  /** No read shows that an equal lease has replaced the original, so each skip takes an attempt. */
+  @Test
+  void continuesARemainderThatHasTimedOut() {
+    Effect[] leases =
+        IntStream.range(0, 100)
+            .mapToObj(index -> acquireLease(BERTH, index, index + 1))
+            .toArray(Effect[]::new);
+    commitEffects("booking", leases);
+    commitEffects(
+        "removal",
+        IntStream.range(0, leases.length)
+            .mapToObj(index -> new Effect.ReleaseLease(BERTH, index, "vessel"))
+            .toArray(Effect[]::new));
+    commitEffects("renewal", leases);
+    scenario
+        .cluster
+        .getCoordinator(0)
+        .changeOptions(options -> options.withTimeout(Duration.ofMillis(300)));
+    List<Boolean> successes = new ArrayList<>();
+
+    while (!successes.contains(true) && successes.size() < 50) {
+      successes.add(
+          scenario.awaitResult(
+              getClient(0)
+                  .compensateRemainder(Scenario.createId("booking"))
+                  .handle((result, failure) -> failure == null && result.status() == REVERSED)));
+    }
+
+    assertThat(successes).startsWith(false).endsWith(true);
+    assertThat(scenario.readHolders(1, 1)).hasSize(leases.length);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -67,9 +68,6 @@ final class LargeStateScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "Each read of a search has its own timeout",
-        withExceptions = AssertionError.class)
     void endsASearchAtTheTimeoutOfItsCall() {
       SimulatedProcess process = cluster.getCoordinator(1).getProcess();
       var search =
@@ -87,6 +85,21 @@ final class LargeStateScenarioTest {
 
       assertThat(Duration.ofNanos(cluster.getQueue().getNowNanos() - startNanos))
           .isLessThan(Duration.ofSeconds(13));
+    }
+
+    @Test
+    void startsNoReadOfASearchAfterItIsCancelled() {
+      List<Scenario.HeldFrame> reads = new ArrayList<>();
+      scenario.holdFrames(reads, (_, _, frame) -> frame.hasRead());
+      var search =
+          reader.findFreeWindows(BERTH, new TimeWindow(0, 50_000), Duration.ofSeconds(1), 1);
+      cluster.runUntil(Scenario.TIMEOUT, "a read is sent", () -> !reads.isEmpty());
+
+      search.cancel(false);
+      reads.clear();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(reads).isEmpty();
     }
   }
 

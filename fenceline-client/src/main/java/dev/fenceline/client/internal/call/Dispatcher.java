@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes work from any thread to the client's until it closes, and ends overdue calls. */
 public final class Dispatcher {
+  private final Scheduler scheduler;
   private final TaskQueue tasks;
   private final TaskAdmission admission;
   private final Ticker ticker;
@@ -28,6 +29,7 @@ public final class Dispatcher {
       Scheduler scheduler, Ticker ticker, GroupOutages outages, ClientOptions options) {
     this.tasks = new TaskQueue(scheduler, ticker::requestTick);
     this.admission = new TaskAdmission(tasks);
+    this.scheduler = scheduler;
     this.ticker = ticker;
     this.outages = outages;
     this.defaultTimeout = options.timeout();
@@ -41,6 +43,15 @@ public final class Dispatcher {
   public void admitCall() {
     checkOpen();
     admission.checkCapacity();
+  }
+
+  /** Starts the timeout of a call with several steps. */
+  public CallDeadline createDeadline() {
+    return createDeadline(defaultTimeout);
+  }
+
+  public CallDeadline createDeadline(Duration timeout) {
+    return new CallDeadline(this, scheduler, timeout);
   }
 
   public <T> CompletableFuture<T> startCall(PendingCall<T> call) {

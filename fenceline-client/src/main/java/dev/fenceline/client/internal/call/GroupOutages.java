@@ -52,6 +52,11 @@ public final class GroupOutages {
     }
   }
 
+  /** Any thread may call this. */
+  public int countGroups() {
+    return outages.size();
+  }
+
   /**
    * Appends the outage of {@code group}, if it has one, to an error message. For {@link
    * Permits#NO_GROUP} it appends those of the first few groups. Any thread may call this.

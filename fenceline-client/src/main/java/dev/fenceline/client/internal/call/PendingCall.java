@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** An asynchronous call with a deadline. It is created on any thread and runs on the client's. */
 public abstract class PendingCall<T> {
   final CompletableFuture<T> future = new CompletableFuture<>();
+
+  /** Set before the start, if this is one step of a longer call. */
+  @Nullable CallDeadline callDeadline;
+
   private Duration timeout = Duration.ZERO;
   private long deadlineNanos;
   private @Nullable Runnable cleanup;
@@ -59,7 +63,12 @@ public abstract class PendingCall<T> {
     timeout = newTimeout;
     cleanup = newCleanup;
     // The cap keeps sums of nanoseconds from overflowing.
-    deadlineNanos = nowNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), 1L << 60);
+    long timeoutNanos = Math.min(TimeUnit.NANOSECONDS.convert(timeout), 1L << 60);
+    if (callDeadline != null && callDeadline.getRemainingNanos() < timeoutNanos) {
+      timeout = callDeadline.timeout;
+      timeoutNanos = callDeadline.getRemainingNanos();
+    }
+    deadlineNanos = nowNanos + timeoutNanos;
     onStart();
   }
 
@@ -67,7 +76,9 @@ public abstract class PendingCall<T> {
     if (isFinished) {
       return;
     }
-    if (nowNanos - deadlineNanos < 0) {
+    if (callDeadline != null && callDeadline.isCancelled()) {
+      fail(new FencelineException(FencelineException.Code.UNAVAILABLE, "the call has ended"));
+    } else if (nowNanos - deadlineNanos < 0) {
       onTick(nowNanos);
     } else {
       String message =

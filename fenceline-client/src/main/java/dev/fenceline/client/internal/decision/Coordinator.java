@@ -10,6 +10,7 @@ import dev.fenceline.client.Infeasibility;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.internal.call.CallDeadline;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.Permits;
 import dev.fenceline.client.internal.call.Ticker;
@@ -104,7 +105,11 @@ public final class Coordinator {
    * infeasible, it fails with an {@link InfeasibleException}.
    */
   public CompletableFuture<Outcome> commitCompensation(
-      DecisionId id, List<Effect> effects, List<LeaseOrigin> leaseOrigins, long retentionDate) {
+      DecisionId id,
+      List<Effect> effects,
+      List<LeaseOrigin> leaseOrigins,
+      long retentionDate,
+      CallDeadline deadline) {
     DecisionKey key = id.toKey();
     ShardMap shardMap = launchers.router.getShardMap();
     var decision =
@@ -120,19 +125,22 @@ public final class Coordinator {
     decision.retentionDate = retentionDate;
     dispatcher.admitCall();
     sessions.admitCall(decision.homeGroup);
-    return startCommit(
-        decision,
-        id,
-        List.of(EncodedBranch.splitEffects(key, effects, shardMap)),
-        getDefaultTimeout(),
-        CertificateFormat.VERDICT);
+    return deadline.startCall(
+        createCommit(
+            decision,
+            id,
+            List.of(EncodedBranch.splitEffects(key, effects, shardMap)),
+            CertificateFormat.VERDICT));
   }
 
   /** Adds the conflict that a failure of {@code branch} in the decision {@code id} may lack. */
-  public CompletableFuture<Infeasibility> addConflict(
-      DecisionId id, Infeasibility failure, List<Effect> branch) {
+  public static CompletableFuture<Infeasibility> addConflict(
+      DecisionId id,
+      Infeasibility failure,
+      List<Effect> branch,
+      BiFunction<String, TimeWindow, CompletableFuture<ResourceState>> resourceReader) {
     return ConflictReader.isHidden(id, failure)
-        ? conflictReader.addConflict(failure, branch)
+        ? new ConflictReader(resourceReader).addConflict(failure, branch)
         : CompletableFuture.completedFuture(failure);
   }
 
@@ -149,8 +157,8 @@ public final class Coordinator {
   }
 
   /** Gets the certified outcome of an explicit {@code id} that is known to have one. */
-  public CompletableFuture<Outcome> lookUpOutcome(DecisionId id) {
-    return verdicts.lookUpOutcome(id);
+  public CompletableFuture<Outcome> lookUpOutcome(DecisionId id, CallDeadline deadline) {
+    return verdicts.lookUpOutcome(id, deadline);
   }
 
   /** Only the client's thread may call this. */
@@ -193,10 +201,13 @@ public final class Coordinator {
       List<EncodedBranch> ranking,
       Duration timeout,
       CertificateFormat format) {
-    return dispatcher.startCall(
-        new CommitCall(
-            attempts, verdicts, releaseCheck, conflictReader, decision, id, ranking, format),
-        timeout);
+    return dispatcher.startCall(createCommit(decision, id, ranking, format), timeout);
+  }
+
+  private CommitCall createCommit(
+      LiveDecision decision, DecisionId id, List<EncodedBranch> ranking, CertificateFormat format) {
+    return new CommitCall(
+        attempts, verdicts, releaseCheck, conflictReader, decision, id, ranking, format);
   }
 
   private static Progress describeProgress(LiveDecision decision) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.client.internal.call.CallDeadline;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.call.Timing;
@@ -188,21 +189,22 @@ final class Verdicts {
     return CompletableFuture.completedFuture(id).thenCompose(outcomeReader);
   }
 
-  CompletableFuture<Outcome> lookUpOutcome(DecisionId id) {
-    return runAtHome(id, shardMap -> dispatcher.startCall(createLookup(id, shardMap)));
+  CompletableFuture<Outcome> lookUpOutcome(DecisionId id, CallDeadline deadline) {
+    return runAtHome(id, deadline, shardMap -> deadline.startCall(createLookup(id, shardMap)));
   }
 
   CompletableFuture<Outcome> abortDecision(DecisionId id) {
-    return runAtHome(id, shardMap -> dispatcher.startCall(createAbort(id, shardMap)));
+    CallDeadline deadline = dispatcher.createDeadline();
+    return runAtHome(id, deadline, shardMap -> deadline.startCall(createAbort(id, shardMap)));
   }
 
   /** Like any other timeout, that of a move leaves the outcome unknown. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private CompletableFuture<Outcome> runAtHome(
-      DecisionId id, Function<ShardMap, CompletableFuture<Outcome>> call) {
+      DecisionId id, CallDeadline deadline, Function<ShardMap, CompletableFuture<Outcome>> call) {
     CompletableFuture<Outcome> result = new CompletableFuture<>();
     router
-        .runRouted(call)
+        .runRouted(deadline, call)
         .whenComplete(
             (outcome, failure) -> {
               if (failure == null) {
@@ -280,7 +282,10 @@ final class Verdicts {
       DecisionId decided,
       BiFunction<DecisionId, ShardMap, VerdictCall> createCall,
       UnaryOperator<Outcome.Certified> converter) {
-    runAtHome(decided, shardMap -> dispatcher.startNestedCall(createCall.apply(decided, shardMap)))
+    runAtHome(
+            decided,
+            dispatcher.createDeadline(),
+            shardMap -> dispatcher.startNestedCall(createCall.apply(decided, shardMap)))
         .whenComplete(
             (outcome, failure) -> {
               if (failure instanceof RuntimeException refusal) {

@@ -2,6 +2,7 @@ package dev.fenceline.client.internal.group;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.CallDeadline;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.PendingCall;
 import dev.fenceline.client.internal.call.Ticker;
@@ -20,12 +21,10 @@ import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,7 @@ public final class ZoneRouter {
   private final Ticker ticker;
   private final Dispatcher dispatcher;
   private final GroupSessions sessions;
-  private final long timeoutNanos;
+
   private final List<Runnable> listeners = new ArrayList<>();
   private List<Runnable> waiters = new ArrayList<>();
   private volatile Routing routing;
@@ -77,18 +76,14 @@ public final class ZoneRouter {
   private long stepDueNanos;
 
   public ZoneRouter(
-      Environment environment,
-      Ticker ticker,
-      Dispatcher dispatcher,
-      GroupSessions sessions,
-      Duration timeout) {
+      Environment environment, Ticker ticker, Dispatcher dispatcher, GroupSessions sessions) {
     this.membership = environment.membership();
     this.scheduler = environment.scheduler();
     this.ticker = ticker;
     this.dispatcher = dispatcher;
     ticker.addListener(this::onTick);
     this.sessions = sessions;
-    this.timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+
     ClusterConfig config = membership.getConfig();
     routing = new Routing(config, 0, config.getShardMap());
     notifiedVersion = routing.map().getVersion();
@@ -126,29 +121,31 @@ public final class ZoneRouter {
   }
 
   /**
-   * Runs {@code call} with the current map, and again after each refusal by a move, for up to the
-   * client's timeout. Any thread may call this.
+   * Runs {@code call} with the current map, and again after each refusal by a move, until {@code
+   * deadline}. Any thread may call this.
    */
-  public <T> CompletableFuture<T> runRouted(Function<ShardMap, CompletableFuture<T>> call) {
+  public <T> CompletableFuture<T> runRouted(
+      CallDeadline deadline, Function<ShardMap, CompletableFuture<T>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    runAttempt(call, result, scheduler.getMonotonicNanos());
+    runAttempt(call, result, deadline);
     return result;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private <T> void runAttempt(
-      Function<ShardMap, CompletableFuture<T>> call, CompletableFuture<T> result, long startNanos) {
+      Function<ShardMap, CompletableFuture<T>> call,
+      CompletableFuture<T> result,
+      CallDeadline deadline) {
     ShardMap map = getShardMap();
     call.apply(map)
         .whenComplete(
             (value, failure) -> {
               if (failure == null) {
                 result.complete(value);
-              } else if (isMoveFailure(failure)
-                  && scheduler.getMonotonicNanos() - startNanos < timeoutNanos) {
+              } else if (isMoveFailure(failure) && !deadline.hasPassed()) {
                 CompletableFuture.completedFuture(new RoutingWait(map.getVersion()))
-                    .thenCompose(dispatcher::startWait)
-                    .thenRun(() -> runAttempt(call, result, startNanos))
+                    .thenCompose(deadline::startWait)
+                    .thenRun(() -> runAttempt(call, result, deadline))
                     .exceptionally(
                         cause -> {
                           result.completeExceptionally(cause.getCause());

@@ -10,6 +10,7 @@ import dev.fenceline.client.internal.decision.Coordinator;
 import dev.fenceline.client.internal.decision.InfeasibleException;
 import dev.fenceline.client.internal.decision.Outcomes;
 import dev.fenceline.protocol.InvalidInputException;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -39,9 +40,15 @@ import org.jspecify.annotations.Nullable;
 public final class Compensator {
   private final Coordinator coordinator;
   private final Queries queries;
+  private final UnfinishedPlans unfinishedPlans;
   private final boolean allowsSkips;
 
-  public Compensator(Coordinator coordinator, Queries queries, boolean allowsSkips) {
+  public Compensator(
+      Coordinator coordinator,
+      Queries queries,
+      UnfinishedPlans unfinishedPlans,
+      boolean allowsSkips) {
+    this.unfinishedPlans = unfinishedPlans;
     this.allowsSkips = allowsSkips;
     this.coordinator = coordinator;
     this.queries = queries;
@@ -209,7 +216,7 @@ public final class Compensator {
             answer ->
                 answer.hasOutcome()
                     ? checkReversed(id, answer.getOutcome())
-                        .thenCompose(unused -> coordinator.lookUpOutcome(id))
+                        .thenCompose(unused -> coordinator.lookUpOutcome(id, queries.deadline))
                         .thenCompose(outcome -> describeOutcome(outcome, reversals))
                         .thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.empty()));
@@ -228,7 +235,18 @@ public final class Compensator {
                 new LeaseTracer(queries, part, other -> readReversal(other, part.group()))
                     .traceLeases())
         .thenCompose(
-            traced -> commitPlan(id, reversals, new ReversalPlan(queries, traced), retentionDate));
+            traced -> {
+              var plan =
+                  new ReversalPlan(
+                      queries, traced, allowsSkips ? unfinishedPlans.takeSkips(id) : Set.of());
+              return commitPlan(id, reversals, plan, retentionDate)
+                  .whenComplete(
+                      (result, failure) -> {
+                        if (failure != null || result.status() == Compensation.Status.UNKNOWN) {
+                          unfinishedPlans.saveSkips(id, plan.collectCheckedSkips());
+                        }
+                      });
+            });
   }
 
   private CompletableFuture<Compensation> commitPlan(
@@ -285,7 +303,13 @@ public final class Compensator {
                 createResult(Compensation.Status.INFEASIBLE, null, reversals, effects, cause));
     return failure == null
         ? report.apply(null)
-        : coordinator.addConflict(id, failure, effects).thenCompose(report);
+        : Coordinator.addConflict(
+                id,
+                failure,
+                effects,
+                (resource, window) ->
+                    queries.readResource(resource, window, Limits.MAX_EFFECTS_PER_BRANCH))
+            .thenCompose(report);
   }
 
   /** A participant also votes {@code INFEASIBLE} once a concurrent call has released the leases. */
@@ -313,7 +337,8 @@ public final class Compensator {
             .filter(step -> Reversal.isLeaseEffect(step.effect()))
             .map(step -> new Coordinator.LeaseOrigin(step.effect().resource(), step.leaseOrigin()))
             .toList();
-    return coordinator.commitCompensation(id, listEffects(reversals), origins, retentionDate);
+    return coordinator.commitCompensation(
+        id, listEffects(reversals), origins, retentionDate, queries.deadline);
   }
 
   /**

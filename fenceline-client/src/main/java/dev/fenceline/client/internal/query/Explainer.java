@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -76,6 +77,11 @@ public final class Explainer {
   /** Returns whether neither an outcome nor any sign of progress was found. */
   public static boolean isAbsent(Explanation explanation) {
     return explanation.reasons().stream().anyMatch(text -> text.startsWith(ABSENCE_PREFIX));
+  }
+
+  /** Returns the part of a call's {@code timeout} that the status requests leave to the lookup. */
+  public static Duration computeLookupTimeout(Duration timeout) {
+    return Collections.max(List.of(timeout.minusNanos(Timing.STALL_NANOS), timeout.dividedBy(2)));
   }
 
   /** Call it once. */
@@ -172,7 +178,7 @@ public final class Explainer {
             Outcomes.parseOutcome(outcome),
             (group, query) ->
                 operations
-                    .runQuery(group, query, Duration.ofNanos(Timing.STALL_NANOS))
+                    .runQuery(group, query, queries.deadline, Duration.ofNanos(Timing.STALL_NANOS))
                     .thenApply(result -> result.answer()));
     return BranchParts.readParts(config.groupCount(), decision, reader.outcome(), reader::readPart)
         .thenAccept(parts -> describeWinner(committed, parts, reasons));

@@ -11,16 +11,20 @@ import dev.fenceline.protocol.wire.Query;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** Reads one page of a resource's history, from the group that has given its first version. */
 final class HistoryReader {
-  private final Operations operations;
+  private final BiFunction<Integer, Query, CompletableFuture<QueryResult>> queryRunner;
   private final ShardMap shardMap;
   private final HistoryQuery query;
   private final List<Integer> owners;
 
-  HistoryReader(Operations operations, ShardMap shardMap, HistoryQuery query) {
-    this.operations = operations;
+  HistoryReader(
+      BiFunction<Integer, Query, CompletableFuture<QueryResult>> queryRunner,
+      ShardMap shardMap,
+      HistoryQuery query) {
+    this.queryRunner = queryRunner;
     this.shardMap = shardMap;
     this.query = query;
     this.owners = shardMap.listOwners(query.getResource());
@@ -94,7 +98,7 @@ final class HistoryReader {
   /** Each group prunes by itself, so the next one may still have the following versions. */
   private CompletableFuture<QueryResult> readAfterPruned(long prunedVersion) {
     HistoryQuery rest = query.toBuilder().setFromVersion(prunedVersion + 1).build();
-    return new HistoryReader(operations, shardMap, rest)
+    return new HistoryReader(queryRunner, shardMap, rest)
         .readPage()
         .thenApply(
             page -> {
@@ -121,6 +125,6 @@ final class HistoryReader {
   }
 
   private CompletableFuture<QueryResult> runQuery(int group, HistoryQuery history) {
-    return operations.runQuery(group, Query.newBuilder().setHistory(history).build());
+    return queryRunner.apply(group, Query.newBuilder().setHistory(history).build());
   }
 }

@@ -2,6 +2,7 @@ package dev.fenceline.client.internal.query;
 
 import dev.fenceline.client.ClusterOperations;
 import dev.fenceline.client.FencelineException;
+import dev.fenceline.client.internal.call.CallDeadline;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.OrderedCall;
@@ -104,22 +105,36 @@ public final class Operations implements ClusterOperations {
 
   @Override
   public CompletableFuture<QueryResult> runQuery(int group, Query query) {
-    return dispatcher.startCall(createRead(group, query, /* hasDefaultTimeout= */ true));
+    return dispatcher.createDeadline().runSteps(deadline -> runQuery(group, query, deadline));
   }
 
   @Override
   public CompletableFuture<QueryResult> runQueryAtOwner(String zoneOrResource, Query query) {
-    return router.runRouted(shardMap -> runQuery(shardMap.getGroup(zoneOrResource), query));
+    return dispatcher
+        .createDeadline()
+        .runSteps(deadline -> runQueryAtOwner(zoneOrResource, query, deadline));
   }
 
-  CompletableFuture<QueryResult> runQuery(int group, Query query, Duration timeout) {
-    return dispatcher.startCall(createRead(group, query, /* hasDefaultTimeout= */ false), timeout);
+  CompletableFuture<QueryResult> runQueryAtOwner(
+      String zoneOrResource, Query query, CallDeadline deadline) {
+    return router.runRouted(
+        deadline, shardMap -> runQuery(shardMap.getGroup(zoneOrResource), query, deadline));
   }
 
-  CompletableFuture<Verdict> abortRepair(int group, DecisionKey original) {
+  CompletableFuture<QueryResult> runQuery(int group, Query query, CallDeadline deadline) {
+    return deadline.startCall(
+        createRead(group, query, /* hasDefaultTimeout= */ deadline.isInFirstHalf()));
+  }
+
+  CompletableFuture<QueryResult> runQuery(
+      int group, Query query, CallDeadline deadline, Duration timeout) {
+    return deadline.startCall(createRead(group, query, /* hasDefaultTimeout= */ false), timeout);
+  }
+
+  CompletableFuture<Verdict> abortRepair(int group, DecisionKey original, CallDeadline deadline) {
     return CompletableFuture.supplyAsync(sessions::createMessageId, dispatcher::execute)
         .thenCompose(
-            nonce -> dispatcher.startCall(new RepairAbortCall(sessions, group, original, nonce)));
+            nonce -> deadline.startCall(new RepairAbortCall(sessions, group, original, nonce)));
   }
 
   private QuorumRead createRead(int group, Query query, boolean hasDefaultTimeout) {

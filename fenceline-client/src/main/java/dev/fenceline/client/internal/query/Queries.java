@@ -11,6 +11,7 @@ import dev.fenceline.client.HistoryPage;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.TimeWindow;
+import dev.fenceline.client.internal.call.CallDeadline;
 import dev.fenceline.client.internal.decision.BranchEncoder;
 import dev.fenceline.client.internal.decision.Coordinator;
 import dev.fenceline.client.internal.decision.Outcomes;
@@ -38,7 +39,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Builds queries, and converts their answers to the public types. */
+/** Builds the queries of one call, and converts their answers to the public types. */
 public final class Queries {
   /** JavaScript's largest safe integer. From here on, the end of a window stands for no end. */
   private static final long MIN_UNBOUNDED_TIME = (1L << 53) - 1;
@@ -47,9 +48,15 @@ public final class Queries {
   private final ZoneRouter router;
   private final BranchEncoder encoder;
   private final Operations operations;
+  final CallDeadline deadline;
 
   public Queries(
-      Coordinator coordinator, ZoneRouter router, BranchEncoder encoder, Operations operations) {
+      Coordinator coordinator,
+      ZoneRouter router,
+      BranchEncoder encoder,
+      Operations operations,
+      CallDeadline deadline) {
+    this.deadline = deadline;
     this.router = router;
     this.coordinator = coordinator;
     this.encoder = encoder;
@@ -131,7 +138,9 @@ public final class Queries {
     Names.checkResource(resource);
     encoder.routeRead(resource);
     return router
-        .runRouted(shardMap -> new HistoryReader(operations, shardMap, query.build()).readPage())
+        .runRouted(
+            deadline,
+            shardMap -> new HistoryReader(this::runQuery, shardMap, query.build()).readPage())
         .thenApply(
             result -> {
               HistoryAnswer answer = result.answer().getHistory();
@@ -181,7 +190,7 @@ public final class Queries {
             answer ->
                 answer.hasOutcome()
                     ? coordinator
-                        .lookUpOutcome(Outcomes.getDecidedId(id, answer))
+                        .lookUpOutcome(Outcomes.getDecidedId(id, answer), deadline)
                         .thenApply(
                             outcome ->
                                 new DecisionLookup(
@@ -224,7 +233,7 @@ public final class Queries {
             id.toKey(),
             outcome,
             (group, query) ->
-                operations.runQuery(group, query).thenApply(ClusterOperations.QueryResult::answer));
+                runQuery(group, query).thenApply(ClusterOperations.QueryResult::answer));
     return BranchParts.readParts(encoder.getGroupCount(), id.toKey(), outcome, reader::readPart);
   }
 
@@ -234,7 +243,7 @@ public final class Queries {
    */
   CompletableFuture<Optional<DecisionId>> abortRepair(DecisionId original, int group) {
     return operations
-        .abortRepair(group, original.toKey())
+        .abortRepair(group, original.toKey(), deadline)
         .thenApply(
             verdict ->
                 verdict.getOutcome().getKind() == OutcomeKind.COMMITTED
@@ -243,8 +252,7 @@ public final class Queries {
   }
 
   private CompletableFuture<AppliedEffectsAnswer> readAppliedAnswer(DecisionId id, int group) {
-    return operations
-        .runQuery(group, Query.newBuilder().setAppliedEffects(id.toKey()).build())
+    return runQuery(group, Query.newBuilder().setAppliedEffects(id.toKey()).build())
         .thenApply(result -> result.answer().getAppliedEffects());
   }
 
@@ -261,7 +269,11 @@ public final class Queries {
   private CompletableFuture<ClusterOperations.QueryResult> runAtOwner(
       String zoneOrResource, Query query) {
     encoder.routeRead(zoneOrResource);
-    return operations.runQueryAtOwner(zoneOrResource, query);
+    return operations.runQueryAtOwner(zoneOrResource, query, deadline);
+  }
+
+  private CompletableFuture<ClusterOperations.QueryResult> runQuery(int group, Query query) {
+    return operations.runQuery(group, query, deadline);
   }
 
   private static Outcome.Certified requireCertified(Outcome outcome) {

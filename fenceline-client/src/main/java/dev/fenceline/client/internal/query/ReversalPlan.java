@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * The steps that the compensation of a remainder still tries. Its groups check the result, so a
@@ -25,7 +26,8 @@ final class ReversalPlan {
   private boolean hasReadResources;
   private int restartCount;
 
-  ReversalPlan(Queries queries, List<Reversal> reversals) {
+  ReversalPlan(Queries queries, List<Reversal> reversals, Set<Reversal.Step> earlierSkips) {
+    skippedSteps.addAll(earlierSkips);
     this.queries = queries;
     this.reversals = reversals;
   }
@@ -36,6 +38,13 @@ final class ReversalPlan {
         .map(reversal -> reversal.withoutSteps(skippedSteps))
         .filter(part -> !part.steps().isEmpty())
         .toList();
+  }
+
+  /** Returns the skipped steps whose replacements make a group check that the skip is right. */
+  Set<Reversal.Step> collectCheckedSkips() {
+    return skippedSteps.stream()
+        .filter(step -> step.replacement() != null)
+        .collect(Collectors.toSet());
   }
 
   /** Takes the failure of {@link #listParts}, and returns whether another attempt can succeed. */

@@ -5,6 +5,7 @@ import dev.fenceline.client.ReadSnapshot;
 import dev.fenceline.client.ResourceSelection;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.internal.call.CallDeadline;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.client.internal.decision.BranchEncoder;
@@ -33,7 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Chooses the timestamps of snapshots. models/snapshot_time.pml checks the steps. */
+/** Chooses the timestamp of one snapshot. models/snapshot_time.pml checks the steps. */
 public final class SnapshotOpener {
   /** The most barriers that one group is asked for at a time. */
   private static final int BARRIER_WINDOW = 8;
@@ -43,13 +44,16 @@ public final class SnapshotOpener {
   private final GroupSessions sessions;
   private final ZoneRouter router;
   private final BranchEncoder encoder;
+  private final CallDeadline deadline;
 
   public SnapshotOpener(
       Environment environment,
       Dispatcher dispatcher,
       GroupSessions sessions,
       ZoneRouter router,
-      BranchEncoder encoder) {
+      BranchEncoder encoder,
+      CallDeadline deadline) {
+    this.deadline = deadline;
     this.router = router;
     this.environment = environment;
     this.dispatcher = dispatcher;
@@ -58,7 +62,7 @@ public final class SnapshotOpener {
   }
 
   public CompletableFuture<ReadSnapshot> openSnapshot(ResourceSelection selection) {
-    return router.runRouted(shardMap -> openSnapshot(selection, shardMap));
+    return router.runRouted(deadline, shardMap -> openSnapshot(selection, shardMap));
   }
 
   private CompletableFuture<ReadSnapshot> openSnapshot(
@@ -131,7 +135,7 @@ public final class SnapshotOpener {
             () -> QuorumRead.createNonce(environment), dispatcher::execute)
         .thenCompose(
             nonce ->
-                dispatcher.startCall(
+                deadline.startCall(
                     new GroupTimeCall(
                         sessions, move.target(), nonce, TimestampProof.getDefaultInstance()),
                     Duration.ofNanos(Timing.STALL_NANOS)))
@@ -203,7 +207,7 @@ public final class SnapshotOpener {
     // The caller has not named such a terminal, so it cannot know that its addition is under way.
     BooleanSupplier expectsGrant =
         () -> ScanSegment.dependsOnMembership(selection) && isGranted(segment);
-    return dispatcher.startCall(new ScanCall(sessions, segment.group(), query, expectsGrant));
+    return deadline.startCall(new ScanCall(sessions, segment.group(), query, expectsGrant));
   }
 
   private boolean isGranted(ScanSegment segment) {
@@ -218,7 +222,7 @@ public final class SnapshotOpener {
     return CompletableFuture.supplyAsync(
             () -> QuorumRead.createNonce(environment), dispatcher::execute)
         .thenCompose(
-            nonce -> dispatcher.startCall(new GroupTimeCall(sessions, group, nonce, minimum)));
+            nonce -> deadline.startCall(new GroupTimeCall(sessions, group, nonce, minimum)));
   }
 
   /**

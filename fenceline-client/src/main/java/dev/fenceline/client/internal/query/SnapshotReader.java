@@ -10,6 +10,7 @@ import dev.fenceline.client.SnapshotPage;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
+import dev.fenceline.client.internal.call.CallDeadline;
 import dev.fenceline.client.internal.call.Dispatcher;
 import dev.fenceline.client.internal.group.GroupSessions;
 import dev.fenceline.client.internal.group.ZoneRouter;
@@ -51,6 +52,7 @@ final class SnapshotReader implements ReadSnapshot {
     private final int limit;
     private final ByteString queryBytes;
     private final Filter<T> filter;
+    private final CallDeadline deadline = dispatcher.createDeadline();
     private final Map<String, List<T>> itemsByResource = new TreeMap<>();
     private int segmentIndex;
     private ScanPosition start = ScanPosition.getDefaultInstance();
@@ -106,7 +108,7 @@ final class SnapshotReader implements ReadSnapshot {
               .setStart(start)
               .setShardMapVersion(shardMapVersion)
               .build();
-      return dispatcher
+      return deadline
           .startCall(new ScanCall(sessions, segment.group(), query))
           .exceptionallyCompose(SnapshotReader::convertMoveFailure)
           .thenCompose(this::addPage);
@@ -249,7 +251,8 @@ final class SnapshotReader implements ReadSnapshot {
   private <T> CompletableFuture<SnapshotPage<T>> readPage(
       String parameters, TimeWindow window, PageRequest page, Filter<T> filter) {
     InputRules.throwIfPresent(InputRules.describeTime("from", window.start()));
-    return new PageCollector<>(parameters, window, page, filter).readPages();
+    PageCollector<T> collector = new PageCollector<>(parameters, window, page, filter);
+    return collector.deadline.runSteps(unused -> collector.readPages());
   }
 
   /** A string takes up to 2 bytes for each of UTF-8, and JSON takes 6 for a control character. */
