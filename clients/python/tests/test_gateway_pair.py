@@ -314,7 +314,9 @@ class GatewayPairTest(unittest.TestCase):
 
     def test_serves_calls_and_watches_beside_a_gateway_that_is_cut_off_from_a_group(self) -> None:
         port, relay = self.pair.start_relayed_gateway(self.enterContext(contextlib.ExitStack()), 0)
-        gateway = Gateway(self.pair.start_proxy([port, self.pair.ports[1]]), self.pair.tokens["write"])
+        gateway = Gateway(
+            self.pair.start_proxy([port, self.pair.ports[1]]), self.pair.tokens["write"]
+        )
         client = self.enterContext(Client(gateway, ca_file=self.pair.ca_file, timeout_seconds=60))
         direct_urls = (f"https://127.0.0.1:{port}", self.pair.get_gateway_url(1))
         gateways = [Gateway(url, gateway.token) for url in direct_urls]

@@ -35,7 +35,9 @@ ACTIVE_REPLICAS_METRIC = "fenceline_gateway_active_replicas"
 QUORUM_SIZE = 5
 # How OpenSSL reports an answer to its first handshake message that is not TLS.
 PLAIN_SERVER_REASONS = frozenset({"WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"})
-GATEWAY_SPECIFIC_CODES = frozenset({"TLS_FAILED", "TLS_REQUIRED", "UNAUTHENTICATED", "BAD_RESPONSE"})
+GATEWAY_SPECIFIC_CODES = frozenset(
+    {"TLS_FAILED", "TLS_REQUIRED", "UNAUTHENTICATED", "BAD_RESPONSE"}
+)
 
 
 @dataclass(frozen=True)
@@ -232,7 +234,7 @@ class Transport:
         self._current_index = (self._gateways.index(gateway) + 1) % len(self._gateways)
 
     def leave_isolated_gateway(self, gateway: Gateway, group: int) -> bool:
-        """Selects another gateway that may reach group, if gateway does not. Returns whether it did."""
+        """Selects another gateway that may reach group, if gateway does not, and returns True."""
         if len(self._gateways) > 1 and not self._check_group(gateway, group):
             for index, other in enumerate(self._gateways):
                 if other != gateway and self._check_group(other, group):
@@ -319,7 +321,9 @@ def _create_response_error(response: requests.Response) -> FencelineError:
     return (InconclusiveError if status >= 500 else FencelineError)("BAD_RESPONSE", detail)
 
 
-def _create_connection_error(gateway: Gateway, error: BaseException, has_answered: bool) -> FencelineError:
+def _create_connection_error(
+    gateway: Gateway, error: BaseException, has_answered: bool
+) -> FencelineError:
     reason = getattr(error.args[0], "reason", error.args[0]) if error.args else error
     detail = f"{gateway.url}: {reason}"
     causes = reason.args if isinstance(reason, urllib3.exceptions.SSLError) else ()

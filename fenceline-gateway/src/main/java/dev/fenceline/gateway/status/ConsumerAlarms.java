@@ -93,11 +93,15 @@ final class ConsumerAlarms {
     }
     long sequence = report.getAcknowledgedSequence(consumer);
     Backlog backlog = backlogs.get(subscription);
-    if (backlog != null && sequence < backlog.appliedSequence()) {
+    long appliedSequence = report.computeMedian(ReplicaStatus::getLastAppliedSequence);
+    // A restore between two polls can have dropped the awaited block.
+    if (backlog != null
+        && sequence < backlog.appliedSequence()
+        && backlog.appliedSequence() <= appliedSequence) {
       return report.timeNanos() - backlog.startNanos() > ACKNOWLEDGEMENT_TIMEOUT.toNanos();
     }
     backlogs.remove(subscription);
-    long appliedSequence = report.computeMedian(ReplicaStatus::getLastAppliedSequence);
+
     if (sequence < appliedSequence) {
       backlogs.put(subscription, new Backlog(report.timeNanos(), appliedSequence));
     }

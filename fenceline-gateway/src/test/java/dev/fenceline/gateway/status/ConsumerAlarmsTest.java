@@ -80,6 +80,12 @@ class ConsumerAlarmsTest {
   }
 
   @Test
+  void awaitsNoBlockThatARestoreHasDropped() {
+    assertThat(pollGroup(0, 20, 19)).isEmpty();
+    assertThat(pollGroup(100, 10, 10)).isEmpty();
+  }
+
+  @Test
   void raisesAnAlarmForCommitsThatARemovedShardHasNotDelivered() {
     heldSequence = OptionalLong.of(5);
     assertThat(pollGroup(0, 5, 5)).isEmpty();
