@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.engine.TestGroup.Reply;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.Setting;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,6 +125,34 @@ class ZoneMoveTest {
     assertThat(pageCount).isGreaterThan(5);
     assertThat(listResources(1)).isEqualTo(names);
     assertThat(listResources(0)).isEmpty();
+    assertThat(names.stream().map(cluster.getGroup(1)::readResource)).isEqualTo(expected);
+  }
+
+  @Test
+  void copiesBlockedWindowsOnceForManyChangesAndSealsOnlyAfterThem() {
+    List<String> names = IntStream.range(0, 150).mapToObj(index -> BERTH + index).toList();
+    for (String name : names) {
+      cluster.commitEffects(
+          LongStream.range(1L << 40, (1L << 40) + Limits.MAX_BLOCKED_WINDOWS)
+              .mapToObj(start -> new Effect.BlockResource(name, start, start + 1))
+              .toArray(Effect[]::new));
+    }
+    moves.startMove(ZONE, 0, 1);
+    moves.copyPages();
+    long byteCount = runStep(moves.getSource(), moves.createStep().setInspect(true)).getByteCount();
+    for (int index = 0; index < 10; index++) {
+      cluster.commitEffects(names.stream().map(name -> postLine(name, 1)).toArray(Effect[]::new));
+      cluster.commitEffects(acquireLease(names.get(index), index, index + 1));
+    }
+    List<ResourceAnswer> expected = names.stream().map(cluster.getGroup(0)::readResource).toList();
+
+    assertThat(moves.copyPage()).isFalse();
+    moves.getSource().acknowledgeBlocks(0);
+    assertThat(moves.requestSeal().result().getZoneMove().hasSeal()).isFalse();
+    moves.finishMove();
+
+    assertThat(runStep(moves.getTarget(), moves.createStep().setInspect(true)).getByteCount())
+        .isLessThan(byteCount * 21 / 10);
     assertThat(names.stream().map(cluster.getGroup(1)::readResource)).isEqualTo(expected);
   }
 

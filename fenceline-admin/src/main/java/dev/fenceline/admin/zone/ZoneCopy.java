@@ -221,6 +221,13 @@ final class ZoneCopy {
     }
   }
 
+  /** The open page of a frozen zone may be followed by pages of deferred records. */
+  private int countDeferredPages() {
+    return source.getPhase() == ZoneMovePhase.ZONE_FROZEN && source.getHasOpenPage()
+        ? MAX_EXTRA_SCANNED_PAGES
+        : 0;
+  }
+
   private void copyNextPages() throws IOException {
     long delayNanos = nextScanNanos - access.getNanos();
     if (delayNanos > 0 && !source.getIsScanComplete()) {
@@ -231,7 +238,7 @@ final class ZoneCopy {
     // The closed pages, and as many new ones as the rate allows in the time of one round.
     double scannedPageCount =
         source.getIsScanComplete()
-            ? 0
+            ? countDeferredPages()
             : roundDuration.toMillis() / 1e3 * options.bytesPerSecond() / Limits.ZONE_PAGE_BYTES;
     long pageCount =
         source.getPageCount()

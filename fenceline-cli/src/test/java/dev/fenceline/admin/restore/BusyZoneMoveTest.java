@@ -14,9 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A move of a zone in which each small commit adds many pages, by repeating blocked windows. */
+/** A move of a zone whose resources have many blocked windows, and change during each step. */
 class BusyZoneMoveTest extends RecoveryTestBase {
   private static final int RESOURCE_COUNT = 64;
 
@@ -24,6 +23,8 @@ class BusyZoneMoveTest extends RecoveryTestBase {
   private final ZoneMover mover = access.createMover();
   private ZoneMove move;
   private int requestedPageCount;
+  private long freezeEndMs;
+  private int leaseCommitsPerPage;
 
   @BeforeEach
   void startMoveUnderLoad() throws IOException {
@@ -41,18 +42,23 @@ class BusyZoneMoveTest extends RecoveryTestBase {
     move =
         mover.startMove(
             ZoneMoveStart.newBuilder().setSelector("T01/z0").setSource(0).setTarget(1).build());
-    // One commit of 64 ledger lines and one second for each requested page.
+    // One commit of 64 ledger lines and one second for each requested page. In a freeze, which
+    // lasts one second and refuses the commits, a page takes 100 ms.
     access.isStepLost =
         step -> {
+          if (step.hasFreeze()) {
+            freezeEndMs = cluster.timeMs + step.getFreeze().getDurationMs();
+          }
           if (step.hasExportPageIndex()) {
             assertThat(++requestedPageCount).as("the requested pages").isLessThan(200);
-            cluster.timeMs += 1_000;
+            cluster.timeMs += cluster.timeMs < freezeEndMs ? 100 : 1_000;
             planner.commitEffects(
                 0,
                 false,
                 IntStream.range(0, RESOURCE_COUNT)
                     .mapToObj(index -> new Effect.PostLedgerLine("T01/z0/gate-" + index, 1, 0, ""))
                     .toArray(Effect[]::new));
+            IntStream.range(0, leaseCommitsPerPage).forEach(this::commitLeases);
           }
           return false;
         };
@@ -60,6 +66,7 @@ class BusyZoneMoveTest extends RecoveryTestBase {
 
   @Test
   void failsAfterTheTimeoutAndFinishesWithoutTheLoad() throws IOException {
+    leaseCommitsPerPage = 4;
     assertThatIOException()
         .isThrownBy(() -> mover.finishMove(move))
         .withMessageContaining("T01/z0 changes faster than it is copied");
@@ -69,10 +76,20 @@ class BusyZoneMoveTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each commit's pages repeat the blocked windows of its resources",
-      withExceptions = IOException.class)
   void movesAZoneWithBlockedWindowsUnderLoad() throws IOException {
     assertThat(mover.finishMove(move).move().state()).isEqualTo(ZoneMove.State.COMPLETED);
+  }
+
+  /** Adds half a page. */
+  private void commitLeases(int gate) {
+    planner.commitEffects(
+        0,
+        false,
+        LongStream.range(requestedPageCount * 200L, (requestedPageCount + 1) * 200L)
+            .mapToObj(
+                start ->
+                    new Effect.AcquireLease(
+                        "T01/z0/gate-" + gate, start, start + 1, "h".repeat(128)))
+            .toArray(Effect[]::new));
   }
 }

@@ -16,7 +16,10 @@ import java.util.List;
  * @param resources in order; a resource can occur repeatedly, also in later pages
  */
 public record ZoneRecordPage(int moveId, long index, List<ResourceRecord> resources) {
-  /** Replaces a resource's version, balance and blocked windows, and changes some of its leases. */
+  /**
+   * Replaces a resource's version, balance and blocked windows, and changes some of its leases.
+   * Only its last record in a move is sure to have the windows.
+   */
   public record ResourceRecord(
       String resource,
       long version,

@@ -70,7 +70,7 @@ public final class ZoneMoveRows {
   /** Requires that the move gets no further page. */
   public void deletePages(ZoneMove move) {
     if (!getRow(move).getArePagesDeleted()) {
-      updateRow(move).setArePagesDeleted(true).clearOpenPage();
+      updateRow(move).setArePagesDeleted(true).clearOpenPage().clearDeferredResources();
       rows.deleteRangeAtCheckpoint(
           KeySpace.ZONE_PAGE.createKey(move.id()), KeySpace.ZONE_PAGE.createKey(move.id() + 1L));
     }

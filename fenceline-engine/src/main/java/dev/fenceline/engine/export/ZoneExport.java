@@ -9,6 +9,7 @@ import dev.fenceline.engine.decision.DecisionTransfer;
 import dev.fenceline.engine.resource.Commit;
 import dev.fenceline.engine.resource.ResolvedEffect;
 import dev.fenceline.engine.resource.Resource;
+import dev.fenceline.engine.rules.ExecutionRules;
 import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.table.ResourceTable;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -42,7 +44,19 @@ import java.util.Set;
 public final class ZoneExport implements ResourceTable.ChangeListener {
   private static final int MAX_LEASES_PER_RECORD = 256;
 
+  /** The changes of a resource with more blocked windows share one later record of those. */
+  private static final int MAX_REPEATED_WINDOWS = 4;
+
+  /**
+   * Their records take up to 4 MiB, which a freeze must copy. Further resources are not deferred.
+   */
+  private static final int MAX_DEFERRED_RESOURCES = 1024;
+
+  /** Larger than the pages of the scan, since the zone may be frozen. */
+  private static final int DEFERRED_PAGE_BYTES = 4 * Limits.ZONE_PAGE_BYTES;
+
   private final int group;
+  private final ExecutionRules rules;
   private final ZoneOwnership ownership;
   private final ResourceTable resources;
   private final DecisionTransfer decisions;
@@ -55,8 +69,12 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
   private final Set<DecisionKey> changedDecisions = new LinkedHashSet<>();
   private final List<WinnerPart> appliedCommits = new ArrayList<>();
 
+  /** The row's {@code deferred_resources}. */
+  private final SequencedSet<String> deferredNames;
+
   public ZoneExport(
       int group,
+      ExecutionRules rules,
       ZoneOwnership ownership,
       ResourceTable resources,
       DecisionTransfer decisions,
@@ -68,6 +86,8 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
     this.decisions = decisions;
     this.moveRows = moveRows;
     this.move = move;
+    this.rules = rules;
+    this.deferredNames = new LinkedHashSet<>(moveRows.getRow(move).getDeferredResourcesList());
   }
 
   @Override
@@ -143,7 +163,7 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
     if (changedResources.isEmpty() && changedDecisions.isEmpty() && appliedCommits.isEmpty()) {
       return;
     }
-    changedResources.forEach(this::appendResource);
+    changedResources.forEach(this::appendChange);
     changedResources.clear();
     changedDecisions.forEach(decision -> appendDecision(decision, decisions.readRow(decision)));
     changedDecisions.clear();
@@ -152,7 +172,10 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
     moveRows.updateRow(move).setLastChangeSequence(sequence);
   }
 
-  /** Fills the open page from the scan, and closes it unless it is empty. */
+  /**
+   * Fills the open page from the scan and then with deferred records, and closes it unless it is
+   * empty.
+   */
   public void closeNextPage() {
     ZoneMoveRow.Builder row = moveRows.updateRow(move);
     long pageCount = row.getPageCount();
@@ -160,6 +183,10 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
     row.setExportCursor(new Scan(row.getExportCursor(), pageCount).runStep());
     row.setScannedByteCount(
         row.getScannedByteCount() + row.getByteCount() + row.getOpenPage().size() - byteCount);
+    if (row.getPageCount() == pageCount
+        && row.getExportCursor().getStage() == ZoneCursor.Stage.COMPLETE) {
+      appendDeferredResources(row);
+    }
     // An empty zone has one page too, with which the target's consumers clear their copy.
     if (row.getPageCount() == pageCount && (pageCount == 0 || !row.getOpenPage().isEmpty())) {
       closePage(row);
@@ -170,7 +197,7 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
     ZoneResource.Builder record =
         changedResources.computeIfAbsent(resource, _ -> ZoneResource.newBuilder());
     if (record.getLeasesCount() + record.getVoidedOriginsCount() >= MAX_LEASES_PER_RECORD) {
-      appendResource(resource, record);
+      appendChange(resource, record);
       record.clear();
     }
     return record;
@@ -185,11 +212,46 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
         .build();
   }
 
+  private void appendChange(Resource resource, ZoneResource.Builder record) {
+    if (!tryDeferResource(resource)) {
+      appendResource(resource, record);
+    } else if (record.getLeasesCount() + record.getVoidedOriginsCount() > 0) {
+      appendRecords(ZoneRecords.newBuilder().addResources(addHeader(resource, record)));
+    }
+  }
+
+  private boolean tryDeferResource(Resource resource) {
+    if (!rules.defersBlockedWindowsInZonePages()
+        || resource.blockedWindows.windows().size() <= MAX_REPEATED_WINDOWS) {
+      return false;
+    }
+    String name = resource.getName();
+    if (deferredNames.size() < MAX_DEFERRED_RESOURCES && deferredNames.add(name)) {
+      moveRows.updateRow(move).addDeferredResources(name);
+    }
+    return deferredNames.contains(name);
+  }
+
+  private void appendDeferredResources(ZoneMoveRow.Builder row) {
+    while (!deferredNames.isEmpty() && row.getOpenPage().size() < DEFERRED_PAGE_BYTES) {
+      Resource resource = resources.getResource(deferredNames.removeFirst());
+      extendOpenPage(row, createRecords(resource, ZoneResource.newBuilder()));
+    }
+    row.clearDeferredResources().addAllDeferredResources(deferredNames);
+  }
+
   private void appendResource(Resource resource, ZoneResource.Builder record) {
-    record
+    appendRecords(createRecords(resource, record));
+  }
+
+  private static ZoneResource.Builder addHeader(Resource resource, ZoneResource.Builder record) {
+    return record
         .setResource(resource.getName())
         .setVersion(resource.version)
         .setBalance(resource.balance);
+  }
+
+  private static ZoneRecords.Builder createRecords(Resource resource, ZoneResource.Builder record) {
     for (StoredWindow window : resource.blockedWindows.windows()) {
       record
           .addBlockedWindowsBuilder()
@@ -197,7 +259,7 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
           .setEnd(window.getEnd())
           .setOrigin(window.getOrigin());
     }
-    appendRecords(ZoneRecords.newBuilder().addResources(record));
+    return ZoneRecords.newBuilder().addResources(addHeader(resource, record));
   }
 
   private void appendDecision(DecisionKey decision, NamedDecisionRow row) {
@@ -208,9 +270,13 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
   }
 
   /** Concatenating two protobuf encodings merges their fields. */
+  private static void extendOpenPage(ZoneMoveRow.Builder row, ZoneRecords.Builder records) {
+    row.setOpenPage(row.getOpenPage().concat(records.build().toByteString()));
+  }
+
   private void appendRecords(ZoneRecords.Builder records) {
     ZoneMoveRow.Builder row = moveRows.updateRow(move);
-    row.setOpenPage(row.getOpenPage().concat(records.build().toByteString()));
+    extendOpenPage(row, records);
     if (row.getOpenPage().size() >= Limits.ZONE_PAGE_BYTES) {
       closePage(row);
     }

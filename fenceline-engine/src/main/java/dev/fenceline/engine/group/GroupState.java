@@ -207,7 +207,8 @@ public final class GroupState {
           && (row.getIsCancelled() || move.state() == ZoneMove.State.CANCELLED)) {
         zoneMoves.deletePages(move);
       } else if (row.hasExportCursor() && move.state() == ZoneMove.State.OPEN) {
-        export = new ZoneExport(group, ownership, resources, decisions.transfer, zoneMoves, move);
+        export =
+            new ZoneExport(group, rules, ownership, resources, decisions.transfer, zoneMoves, move);
       }
     }
     resources.setChangeListener(export);

@@ -361,6 +361,11 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
+  /** A zone's pages repeat a resource's many blocked windows once for many of its changes. */
+  public boolean defersBlockedWindowsInZonePages() {
+    return version.isAtLeast(V5);
+  }
+
   public boolean repairsMovedParts() {
     return version.isAtLeast(V5);
   }

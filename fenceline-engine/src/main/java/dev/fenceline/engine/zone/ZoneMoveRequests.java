@@ -179,7 +179,7 @@ public final class ZoneMoveRequests {
   private boolean maySeal(ZoneMove move, ByteString digest) {
     ZoneMoveRowOrBuilder row = state.zoneMoves.getRow(move);
     return row.getExportCursor().getStage() == ZoneCursor.Stage.COMPLETE
-        && row.getOpenPage().isEmpty()
+        && !hasOpenPage(row)
         && row.getDigest().equals(digest)
         && state.retention.getHeldSequence() >= row.getLastChangeSequence()
         && findSlowestConsumer().stream()
@@ -235,7 +235,7 @@ public final class ZoneMoveRequests {
                   ? ZoneMovePhase.ZONE_FROZEN
                   : ZoneMovePhase.ZONE_EXPORTING)
           .setIsScanComplete(row.getExportCursor().getStage() == ZoneCursor.Stage.COMPLETE)
-          .setHasOpenPage(!row.getOpenPage().isEmpty())
+          .setHasOpenPage(hasOpenPage(row))
           .setLastChangeSequence(row.getLastChangeSequence())
           .setFreezeCount(row.getFreezeCount())
           .setScannedByteCount(row.getScannedByteCount());
@@ -363,6 +363,10 @@ public final class ZoneMoveRequests {
     } else {
       status.setPhase(isCleared(row) ? ZoneMovePhase.ZONE_IMPORTING : ZoneMovePhase.ZONE_CLEARING);
     }
+  }
+
+  private static boolean hasOpenPage(ZoneMoveRowOrBuilder row) {
+    return !row.getOpenPage().isEmpty() || row.getDeferredResourcesCount() > 0;
   }
 
   private static boolean isCleared(ZoneMoveRowOrBuilder row) {

@@ -39,6 +39,9 @@ public final class LedgerResource {
   /** Immutable, so that a copy shares it. Ordered by start and then by end. */
   private List<BlockedWindow> blockedWindows = List.of();
 
+  /** Counts the blocked windows while the resource is in its heap. */
+  @Nullable ResourceMap owner;
+
   private CommitPosition lastCommit = CommitPosition.START;
 
   /** That of {@code lastCommit}, which is rarely in the CPU's cache. */
@@ -126,12 +129,23 @@ public final class LedgerResource {
     } else {
       windows.remove(index);
     }
-    blockedWindows = List.copyOf(windows);
+    setBlockedWindows(List.copyOf(windows));
     return true;
   }
 
   void clearBlockedWindows() {
-    blockedWindows = List.of();
+    setBlockedWindows(List.of());
+  }
+
+  int getBlockedWindowCount() {
+    return blockedWindows.size();
+  }
+
+  private void setBlockedWindows(List<BlockedWindow> windows) {
+    if (owner != null) {
+      owner.addHeapWindows(windows.size() - blockedWindows.size());
+    }
+    blockedWindows = windows;
   }
 
   /** Removes the leases that overlap {@code [from, to)}. */

@@ -17,6 +17,9 @@ public final class ResourceMap implements AutoCloseable {
   /** A quarter of the heap that a shard allows for each resource. A snapshot can retain as much. */
   private static final long LEASE_BYTES_PER_RESOURCE = 512;
 
+  /** This many blocked windows take as much heap as a resource may. */
+  private static final int WINDOWS_PER_RESOURCE = 16;
+
   /** The next candidate for eviction is first. It supersedes the resource on disk. */
   private final LinkedHashMap<String, LedgerResource> heapResources = new LinkedHashMap<>();
 
@@ -24,6 +27,7 @@ public final class ResourceMap implements AutoCloseable {
   private final @Nullable Path spillDirectory;
   private final @Nullable LeaseCache leaseCache;
   private int resourceCount;
+  private long heapWindowCount;
 
   /** Null until the first eviction. */
   private @Nullable SpilledResources spilled;
@@ -82,17 +86,27 @@ public final class ResourceMap implements AutoCloseable {
         name,
         _ -> {
           LedgerResource resource = spilled == null ? null : spilled.readResource(name, leaseCache);
-          return resource == null
-              ? new LedgerResource(name, resourceCount++, leaseCache)
-              : resource;
+          return adoptResource(
+              resource == null ? new LedgerResource(name, resourceCount++, leaseCache) : resource);
         });
+  }
+
+  private LedgerResource adoptResource(LedgerResource resource) {
+    resource.owner = this;
+    addHeapWindows(resource.getBlockedWindowCount());
+    return resource;
+  }
+
+  /** {@code count} may be negative. */
+  void addHeapWindows(int count) {
+    heapWindowCount += count;
   }
 
   /**
    * Moves the excess resources to disk by the second-chance algorithm, and then the excess leases.
    */
   void evictResources(Consumer<LedgerResource> onEvicted) {
-    while (heapResources.size() > maxHeapCount) {
+    while (heapResources.size() + heapWindowCount / WINDOWS_PER_RESOURCE > maxHeapCount) {
       LedgerResource resource = heapResources.pollFirstEntry().getValue();
       if (resource.isReferenced) {
         resource.isReferenced = false;
@@ -100,6 +114,8 @@ public final class ResourceMap implements AutoCloseable {
       } else {
         resource.calendar.spillChunks();
         openDatabase().writeResource(resource);
+        addHeapWindows(-resource.getBlockedWindowCount());
+        resource.owner = null;
         onEvicted.accept(resource);
       }
     }
@@ -144,7 +160,7 @@ public final class ResourceMap implements AutoCloseable {
       var resource = new LedgerResource(input.readUTF(), resourceCount++, leaseCache);
       resource.readHeader(input);
       resource.calendar.readFrom(input);
-      heapResources.put(resource.getName(), resource);
+      heapResources.put(resource.getName(), adoptResource(resource));
       evictResources(_ -> {});
     }
   }
