@@ -40,7 +40,15 @@ class TimestampProofTest {
     assertThat(submitAttempt(0, true).getOutcome().getKind()).isEqualTo(OutcomeKind.COMMITTED);
   }
 
-  /** Sends a commit to group 0, or a reservation to group 1. */
+  @Test
+  void ordersABatchAfterTheProvenCommitOfAGroupWhoseClockIsAhead() {
+    cluster.getGroup(0).clockSkewMs = 1000;
+    Reply commit = cluster.commitAttempt(cluster.createAttempt(postLine("T01/z0/account", 1)));
+
+    assertThat(submitAttempt(1, commit.certificate()).getVote().getProposedTimestamp())
+        .isGreaterThan(commit.getOutcome().getCommitTimestamp());
+  }
+
   private Reply submitAttempt(int group, boolean hasUnknownSigner) {
     Certificate.Builder vote =
         cluster
@@ -52,6 +60,11 @@ class TimestampProofTest {
           .getSignaturesBuilder(0)
           .setSignature(ByteString.copyFromUtf8("by a later key"));
     }
+    return submitAttempt(group, vote.build());
+  }
+
+  /** Sends a commit to group 0, or a reservation to group 1. */
+  private Reply submitAttempt(int group, Certificate proof) {
     Attempt attempt = cluster.createAttempt(postLine("T01/z" + group + "/account", 1));
     Request request =
         group == 0
@@ -63,7 +76,7 @@ class TimestampProofTest {
             group,
             List.of(request),
             0,
-            TimestampProof.newBuilder().setTimestamp(Long.MAX_VALUE).setVerdict(vote).build());
+            TimestampProof.newBuilder().setTimestamp(Long.MAX_VALUE).setVerdict(proof).build());
     return cluster
         .getGroup(group)
         .executeBlock(List.of(ParsedBatch.parseBatch(cluster.config, group, signed.batch())))
