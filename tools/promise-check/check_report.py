@@ -21,6 +21,7 @@ from run_record import RunRecord
 
 CHECKS: dict[str, Callable[[RunRecord], Iterator[str]]] = {
     "offered_rate": rate_checks.check_offered_rate,
+    "achieved_rate": rate_checks.check_achieved_rate,
     "P1 single_outcome": decision_checks.check_single_outcome,
     "P1 replays": retention_checks.check_replays,
     "P1 atomicity": decision_checks.check_atomicity,
@@ -84,7 +85,7 @@ REQUIRED_FAULTS = {
         [
             *("offered_rate", "P2 command_results", "P3 command_starts", "P3 prefix_streams"),
             *("P3 watches", "P3 free_windows", "P3 holder_leases", "P1 effect_lookups"),
-            *("P4 command_order", "P5 command_progress"),
+            *("P4 command_order", "P5 command_progress", "achieved_rate"),
         ],
         "open_loop",
     ),

@@ -174,20 +174,32 @@ def check_durability(record: RunRecord) -> Iterator[str]:
             yield f"{call['decision']} is undecided at {call['start_us']}, after its certificate"
 
 
+def matches_commands(record: RunRecord, response: Json, commands: list[str]) -> bool:
+    """`check_command_results` compares each report with what the executors did."""
+    if response.get("source") != "application":
+        return response.get("state") in ("PENDING", "EXECUTED")
+    reports = response.get("reports", [])
+    return (
+        bool(record.executions)
+        and [report["command"] for report in reports] == commands
+        and response.get("state") in {report["state"] for report in reports}
+    )
+
+
 def check_command_states(record: RunRecord) -> Iterator[str]:
     """Only a command of the winning branch has a state."""
     for call in record.calls:
         if call["kind"] != "commands":
             continue
         name, response = call["decision"]["name"], call["response"]
-        has_command = any(
-            effect["op"] == "external_command" and effect["resource"] == call["resource"]
+        commands = [
+            effect["command"]
             for effect in record.get_winning_effects(name)
-        )
-        # `check_command_results` judges the states that executors report.
-        is_reported = response.get("source") == "application"
+            if effect["op"] == "external_command" and effect["resource"] == call["resource"]
+        ]
+        has_command = bool(commands)
         is_correct = {
-            200: has_command and (is_reported or response.get("state") in ("PENDING", "EXECUTED")),
+            200: has_command and matches_commands(record, response, commands),
             404: name in record.winners and not has_command,
             409: not record.was_committed_before(name, call["start_us"]),
         }
@@ -196,11 +208,14 @@ def check_command_states(record: RunRecord) -> Iterator[str]:
 
 
 def may_expire_snapshot(record: RunRecord, call: Json) -> bool:
-    """The open-loop load can exceed `scan_undo_bytes`. That ends a page, but never a stream."""
-    return (
-        call["response"].get("code") == "SNAPSHOT_EXPIRED"
-        and call["kind"] in ("snapshot_page", "free_windows", "holder_leases")
-        and any(fault.get("kind") == "open_loop" for fault in record.faults)
+    """A restore ends the snapshots that span it, and their streams. A zone move ends only pages."""
+    if call["response"].get("code") != "SNAPSHOT_EXPIRED":
+        return False
+    start_us: int = call.get("snapshot_start_us", call["start_us"])
+    end_us: int = call["end_us"]
+    return start_us < record.loss.time_us < end_us or (
+        call["kind"] in ("snapshot_page", "free_windows", "holder_leases")
+        and any(m["start_us"] < end_us and start_us < m["end_us"] for m in record.zone_moves.moves)
     )
 
 

@@ -89,8 +89,9 @@ class ShardFaults(PeakFaults):
         self.cluster.undo_logs.discard_logs(shard)
         consumer = self.cluster.consumers[shard]
         options = ["--directory", self.cluster.directory, "--index", consumer["index"]]
-        options += ["--group", ",".join(map(str, consumer["groups"])), "--commands", "skip"]
-        with self.record_fault(kind, members=[shard], skips_commands=True) as fault:
+        groups = consumer["groups"]
+        options += ["--group", ",".join(map(str, groups)), "--commands", "skip"]
+        with self.record_fault(kind, members=[shard], skipping_groups=groups) as fault:
             fault["outputs"] = self.repeat_command("external", "recover", *options)
         self.cluster.start_members([shard])
 
@@ -186,7 +187,7 @@ class PeakSchedule(PeakFaults):
         ]
 
     def run_schedule(self) -> None:
-        """Ends with a power loss of everything but the gateways, and 20 s of load after it."""
+        """Ends with a power loss of everything but the gateways, and 30 s of load after it."""
         cluster = self.cluster
         run_concurrently(self.schedules, lambda schedule: schedule.run_schedule())
         time.sleep(10)
@@ -195,4 +196,4 @@ class PeakSchedule(PeakFaults):
         honest = [name for name in cluster.replicas if name not in cluster.liar_options]
         if not wait_until(lambda: all(map(cluster.is_active, honest)), RECOVERY_TIMEOUT_SECONDS):
             cluster.failures.append(f"a replica is inactive after {RECOVERY_TIMEOUT_SECONDS} s")
-        time.sleep(20)
+        time.sleep(30)

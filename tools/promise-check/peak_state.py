@@ -8,7 +8,6 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from functools import partial
-from itertools import repeat
 from pathlib import Path
 
 from async_gateway import AsyncGateways
@@ -57,8 +56,8 @@ def run_queries(
     asyncio.run(run_workers())
 
 
-def settle_log(directory: Path, urls: dict[int, str], log_path: Path, kind: str) -> set[str]:
-    """Sends a `lookup` for each decision of `log_path` with an outcome, or an `abort` for the rest.
+def settle_log(directory: Path, urls: dict[int, str], log_path: Path) -> set[str]:
+    """Looks up each decision of `log_path` that has an outcome, and aborts the others.
 
     It appends those calls to the log, and returns the log's resources.
     """
@@ -71,9 +70,7 @@ def settle_log(directory: Path, urls: dict[int, str], log_path: Path, kind: str)
                 queries[decision["name"]] = ("lookup", decision, {})
             queries.setdefault(decision["name"], ("abort", decision, {}))
             resources.update(list_resources([call]))
-    run_queries(
-        directory, urls, log_path, [query for query in queries.values() if query[0] == kind]
-    )
+    run_queries(directory, urls, log_path, list(queries.values()))
     return resources
 
 
@@ -92,13 +89,9 @@ class PeakStateCollector(FinalStateCollector):
 
     def settle_other_logs(self, output_directory: Path) -> set[str]:
         paths = sorted(output_directory.glob("calls-open-loop-*.jsonl"))
-        resources: set[str] = set()
         settle_path = partial(settle_log, self.directory, self.urls)
         with ProcessPoolExecutor(len(paths), FORK_CONTEXT) as pool:
-            # A gateway admits aborts without limit, and refuses lookups while they fill a group.
-            for kind in ("lookup", "abort"):
-                resources.update(*pool.map(settle_path, paths, repeat(kind)))
-        return resources
+            return set().union(*pool.map(settle_path, paths))
 
     def read_command_states(self, output_directory: Path) -> None:
         queries: list[Query] = [

@@ -147,7 +147,6 @@ def run_restore_scenario(seed: int, settings: dict[str, int], output_directory: 
 
 def run_peak_scenario(seed: int, rate: int, output_directory: Path) -> bool:
     """Uses the default settings, under which this rate selects the relay and assigned hints."""
-    subprocess.run([LAUNCHER, "train"], check=True, stdout=subprocess.DEVNULL)
     cluster = PeakCluster(output_directory / "cluster", 2, {})
     fault_log = JsonLinesLog(output_directory / "faults.jsonl")
     schedule = PeakSchedule(cluster, seed, fault_log)

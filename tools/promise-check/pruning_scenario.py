@@ -77,7 +77,8 @@ class PruningScenario:
                 gateway.call_decision("compensate", decision)
             gateway.call_decision(generator.choice(["lookup", "explain", "abort"]), decision)
             branches = call.get("branches") or self.workload.draw_branches(generator, decision)
-            gateway.call_decision("commit", decision, branches=branches, certificate_format=1)
+            fields = {"branches": branches, "certificate_format": generator.choice([1, 2])}
+            gateway.call_decision("commit", decision, **fields)
 
     def has_pruned_every_group(self, time_us: int) -> bool:
         """Whether each group has pruned a version that was committed after `time_us`."""

@@ -44,14 +44,15 @@ def check_read_values(record: RunRecord) -> Iterator[str]:
 def list_skipped_commands(record: RunRecord) -> frozenset[tuple[str, int]]:
     """Returns the resource and timestamp of each command that `external recover` has skipped.
 
-    A recovery may skip only commands that a client had tried to commit before its end.
+    A recovery may skip only its own groups' commands, whose commit was requested before its end.
     """
-    end_us = max((f["end_us"] for f in record.faults if f.get("skips_commands")), default=0)
     return frozenset(
         (row["resource"], row["commit_timestamp"])
         for row in record.final_state.get("skipped_commands", [])
-        if record.get_request_time(record.winners.get(row["name"], {}).get("branch_id", ""))
-        < end_us
+        for fault in record.faults
+        if row["group"] in fault.get("skipping_groups", [])
+        and record.get_request_time(record.winners.get(row["name"], {}).get("branch_id", ""))
+        < fault["end_us"]
     )
 
 

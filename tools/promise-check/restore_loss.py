@@ -43,9 +43,7 @@ class RestoreLoss:
         return key in self.missing_keys and self.is_restored(resource)
 
     def explains_error(self, call: Json) -> bool:
-        """Whether the restore has ended a snapshot, or lost effects that its report names."""
-        if call["response"].get("code") == "SNAPSHOT_EXPIRED":
-            return bool(self.restore) and call["end_us"] > self.time_us
+        """Whether `call` has `EFFECTS_LOST` for a decision or compensation in the report."""
         name = call.get("decision", {}).get("name", "")
         is_reported = bool({name, name + COMPENSATION_SUFFIX} & self.missing_keys)
         return is_reported and call["response"].get("code") == "EFFECTS_LOST"

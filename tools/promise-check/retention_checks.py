@@ -52,13 +52,14 @@ def check_retention(record: RunRecord) -> Iterator[str]:
 
 
 def check_retained_outcomes(record: RunRecord) -> Iterator[str]:
-    """`retained_until` covers the winner's leases, and every call before it finds the outcome."""
+    """`retained_until` covers the winner's windows, and every call before it finds the outcome."""
     for key, answers in record.answers.items():
         if not answers or "retained_until" not in (outcome := answers[0]["response"]):
             continue
         date, retained_until = outcome["decision"]["date"], outcome["retained_until"]
         effects = record.branches.get(outcome["branch_id"], [])
-        lease_end = max((e["end"] for e in effects if e["op"] == "acquire_lease"), default=0)
+        windows = [e for e in effects if e["op"] in ("acquire_lease", "block_resource")]
+        lease_end = max((window["end"] for window in windows), default=0)
         expected = min(lease_end + get_retention_seconds(record), date + MAX_EXTENDED_SECONDS)
         if (
             retained_until < expected

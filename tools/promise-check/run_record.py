@@ -17,6 +17,7 @@ from reference_model import (
     Json,
     ResourceState,
     apply_effects,
+    build_marker,
     get_decision_key,
 )
 from restore_loss import RestoreLoss
@@ -154,8 +155,8 @@ class RunRecord:
         for branch in call.get("branches") or call.get("ranking", []):
             branch_ids = self.zone_moves.list_branch_ids(decision, branch["effects"])
             if decision.get("is_compensation") and decision["name"] in self.loss.missing_keys:
-                # It may have an `expect_version` that no response lists, so its id is unknown.
-                branch_ids.append(call["response"].get("branch_id") or branch_ids[0])
+                marked_effects = [*branch["effects"], build_marker(self.cluster, decision)]
+                branch_ids += self.zone_moves.list_branch_ids(decision, marked_effects)
             self.branches |= dict.fromkeys(branch_ids, branch["effects"])
             branch_id = next(filter(self.winning_ids.__contains__, branch_ids), branch_ids[0])
             call["ranked_ids"].append(branch_id)

@@ -10,6 +10,7 @@ from sample_runs import (
     SampleRun,
     build_call,
     build_decision,
+    build_expired_page,
     build_ledger_effects,
 )
 
@@ -52,6 +53,8 @@ class ReplannedRun(SampleRun):
         booking = self.apply_commit(build_decision("booking"), 100, [lease])
         self.calls.append(booking)
         self.commit_effect(110, build_window_effect("block_resource", 30, 40))
+        self.block = self.calls[-1]
+        self.block["response"]["retained_until"] = 604840
         self.blocked_state = {"version": 4, "balance": 6, "leases": [lease]}
         self.blocked_state["blocked_windows"] = [{"start": 30, "end": 40}]
         page = {"snapshot_timestamp": 120, "next_page_token": None}
@@ -94,9 +97,9 @@ class ExecutedRun(SampleRun):
             self.calls.append(self.apply_commit(build_decision(text), start_us, [effect]))
         self.skipped_delivery = self.deliveries.pop()
         self.skipped_commands.append(
-            {"name": "lower", "resource": ACCOUNT, "commit_timestamp": 110}
+            {"name": "lower", "resource": ACCOUNT, "commit_timestamp": 110, "group": 0}
         )
-        self.recovery = {"kind": "wipe_shard_disk", "skips_commands": True, "end_us": 120}
+        self.recovery = {"kind": "wipe_shard_disk", "skipping_groups": [0], "end_us": 120}
         self.faults.append(self.recovery)
         self.lift = self.add_execution("start", "lift", 120, "EXECUTED", "handler")
         self.lower = self.add_execution("start", "lower", 130, "UNKNOWN", "handler")
@@ -142,7 +145,8 @@ class MovedRun(SampleRun):
         for call in (self.credit, self.debit, self.rejected, self.lookup):
             call["response"]["certificate"] = {"group": SOURCE_GROUP}
         self.moved["response"]["certificate"] = {"group": TARGET_GROUP}
-        self.calls.append(self.moved)
+        self.expired_page = build_expired_page(105, 120)
+        self.calls += [self.moved, self.expired_page]
         for row in self.deliveries:
             row |= row["decision"] | {"group": SOURCE_GROUP}
         self.deliveries[-1]["group"] = TARGET_GROUP

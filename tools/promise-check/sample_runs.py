@@ -21,6 +21,11 @@ def build_call(kind: str, start_us: int, response: Json, **fields: object) -> Js
     return call | {"start_us": start_us, "end_us": start_us + 5} | fields
 
 
+def build_expired_page(snapshot_start_us: int, start_us: int) -> Json:
+    call = build_call("snapshot_page", start_us, {"code": "SNAPSHOT_EXPIRED"}, status=410)
+    return call | {"snapshot_start_us": snapshot_start_us}
+
+
 def build_decision(name: str) -> Json:
     return {"home": "T01/quay-2", "date": 0, "name": name}
 
@@ -87,7 +92,7 @@ class SampleRun:
 
     def build_record(self) -> RunRecord:
         final_state = {
-            "cluster": CLUSTER,
+            "cluster": CLUSTER | {"protocol_version": 5},
             "histories": {ACCOUNT: self.entries},
             "deliveries": self.deliveries,
             "skipped_commands": self.skipped_commands,
@@ -212,6 +217,8 @@ class RestoredRun(SampleRun):
         )
         self.stream_error = build_call("lost_stream", 310, {"code": "COMMITS_LOST"}, status=409)
         self.calls += [fee, self.lost_read, self.refused_read, self.lost_event, self.stream_error]
+        self.expired_page = build_expired_page(190, 310)
+        self.calls.append(self.expired_page)
         self.report = [
             c["decision"] | c["response"] | {"type": "outcome"} for c in (self.debit, fee)
         ]

@@ -15,8 +15,8 @@ def read_snapshot(gateway: Gateway, selection: Json, limit: int) -> Json | None:
     """Records each page, and then all of them as one call. Returns None if a page fails."""
     parameters = selection | {"limit": limit}
     pages: list[Json] = []
+    fields = {"kind": "snapshot_page", "snapshot_start_us": get_time_us()}
     while not pages or parameters["page_token"]:
-        fields = {"kind": "snapshot_page"}
         if "resources" in selection:
             call = gateway.send_request("/v1/resources/read", parameters, fields)
         else:
@@ -74,5 +74,6 @@ class SnapshotWorkload:
         if snapshot := read_snapshot(gateways[0], {"prefix": f"{terminal}/"}, 10000):
             stream = EffectStream(terminal, [], "snapshot_stream")
             stream.cursor = snapshot["response"]["cursor"]
+            stream.recorded_fields["snapshot_start_us"] = snapshot["snapshot_start_us"]
             for gateway in gateways[1:]:
                 stream.follow_for(gateway, 1)

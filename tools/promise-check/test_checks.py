@@ -7,6 +7,7 @@ from typing import TypeVar
 
 from check_report import CHECKS
 from rate_checks import compute_rates
+from reference_model import build_marker, compute_branch_id
 from sample_peak_runs import (
     SOURCE_GROUP,
     TARGET_GROUP,
@@ -20,6 +21,7 @@ from sample_peak_runs import (
 from sample_runs import (
     ACCOUNT,
     CERTIFICATE,
+    CLUSTER,
     COMMAND,
     DISTANT_VERSION,
     FollowUpRun,
@@ -28,6 +30,7 @@ from sample_runs import (
     SampleRun,
     SnapshotRun,
     build_call,
+    build_commit,
     build_decision,
 )
 
@@ -164,6 +167,7 @@ RESTORED_ALTERATIONS: Alterations[RestoredRun] = [
     ("P3 lost_cursor", lambda run: run.calls.remove(run.lost_event)),
     ("P3 lost_cursor", lambda run: run.calls.append(run.lost_event | {"start_us": 305})),
     ("P5 statuses", lambda run: run.lookup.update(status=410, response={"code": "EFFECTS_LOST"})),
+    ("P5 statuses", lambda run: run.expired_page.update(snapshot_start_us=301)),
     ("P5 suspension", lambda run: run.read.update(start_us=220, end_us=225)),
     ("P5 suspension", lambda run: run.refused_read["response"].update(code="UNAVAILABLE")),
 ]
@@ -198,6 +202,7 @@ REPLANNING_ALTERATIONS: Alterations[ReplannedRun] = [
     ("P3 holder_leases", lambda run: run.leases.clear()),
     ("P3 holder_leases", lambda run: run.holder_search["query"].update(holder="other")),
     ("P3 holder_leases", lambda run: run.holder_search["response"].update(snapshot_timestamp=99)),
+    ("P2 retained_outcomes", lambda run: run.block["response"].update(retained_until=604839)),
     ("P1 effect_lookups", lambda run: run.outcome["effects"][0].update(end=21)),
     ("P1 effect_lookups", lambda run: run.outcome.update(is_compensated=True)),
 ]
@@ -207,6 +212,10 @@ EXECUTION_ALTERATIONS: Alterations[ExecutedRun] = [
     ("P3 command_starts", lambda run: run.lift.update(time_us=99)),
     ("P3 deliveries", lambda run: run.skipped_commands.clear()),
     ("P3 deliveries", lambda run: run.recovery.update(end_us=109)),
+    ("P3 deliveries", lambda run: run.recovery.update(skipping_groups=[1])),
+    ("P3 command_states", lambda run: run.lift_report.update(state="REFUSED")),
+    ("P3 command_states", lambda run: run.lift_report.update(command="lower")),
+    ("P3 command_states", lambda run: run.executions.clear()),
     ("P3 deliveries", lambda run: run.deliveries.append(run.skipped_delivery)),
     ("P4 command_order", lambda run: run.lift.update(time_us=131)),
     ("P4 command_order", lambda run: run.lower.update(instance="consumer-2")),
@@ -229,9 +238,12 @@ MOVE_ALTERATIONS: Alterations[MovedRun] = [
         "P3 deliveries",
         lambda run: run.deliveries.insert(0, run.deliveries[-1] | {"group": TARGET_GROUP}),
     ),
+    ("P5 statuses", lambda run: run.expired_page.update(snapshot_start_us=111)),
+    ("P5 statuses", lambda run: run.expired_page.update(kind="snapshot_stream")),
     ("P5 moved_zones", lambda run: run.deliveries.pop(0)),
 ]
 RATE_ALTERATIONS: Alterations[OpenLoopRun] = [
+    ("achieved_rate", lambda run: run.rejected.update(end_us=2 * 10**6)),
     ("offered_rate", lambda run: run.calls.remove(run.rejected)),
     ("offered_rate", lambda run: run.rejected.update(start_us=2 * 10**6)),
 ]
@@ -265,6 +277,24 @@ class CheckTests(unittest.TestCase):
         run.rejected["end_us"] = run.load["end_us"]
         rates = compute_rates(run.build_record())
         self.assertEqual((rates["offered"], rates["achieved"]), (3, 2))
+
+    def test_achieved_rate_fails_on_a_collapse_before_during_or_after_the_faults(self) -> None:
+        for lost_seconds, expected_names in [
+            (range(10, 70), []),
+            (range(2), ["achieved_first"]),
+            (range(10, 80), ["achieved"]),
+            (range(98, 100), ["achieved_last"]),
+        ]:
+            run = OpenLoopRun()
+            run.load |= {"rate": 1, "end_us": 100 * 10**6}
+            run.calls = [
+                build_commit(build_decision(str(second)), second * 10**6, [])
+                | {"scheduled_us": second * 10**6}
+                for second in range(100)
+                if second not in lost_seconds
+            ]
+            names = [each.partition("=")[0] for each in run.find_violations("achieved_rate")]
+            self.assertEqual(names, expected_names)
 
     def test_stale_instance_may_start_a_claimed_command_late(self) -> None:
         run = ExecutedRun()
@@ -315,9 +345,11 @@ class CheckTests(unittest.TestCase):
             self.assertEqual(len(run.find_violations("P5 compensation_statuses")), expected_count)
 
     def test_only_the_compensation_of_lost_effects_may_have_an_unlisted_effect(self) -> None:
-        for name, expected_count in [("fee", 0), ("debit", 1)]:
+        for name, version, expected_count in [("fee", 0, 0), ("fee", 1, 1), ("debit", 0, 1)]:
             run, decision = RestoredRun(), build_decision(name)
-            outcome = {"outcome": "COMMITTED", "branch_id": "unlisted"}
+            effects = [build_marker(CLUSTER, decision) | {"version": version}]
+            branch_id = compute_branch_id(CLUSTER, decision | {"is_compensation": True}, effects)
+            outcome = {"outcome": "COMMITTED", "branch_id": branch_id}
             response = {"status": "REVERSED", "reversing_effects": [], "compensation": outcome}
             run.calls.append(build_call("compensate", 400, response, decision=decision))
             self.assertEqual(len(run.find_violations("P1 choice")), expected_count)
