@@ -11,6 +11,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Verdict;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,7 @@ final class GroupCheck {
   private final OutcomeLog outcomes;
   private final RepairCheck repairs;
   private final @Nullable MovedZoneCheck movedZones;
+  private final Map<String, Long> movedVersions = new HashMap<>();
   private boolean isDelivered;
   private final LongArrayList receiptFingerprints = new LongArrayList();
   private long firstSequence = 1;
@@ -152,7 +154,8 @@ final class GroupCheck {
     parts.addApplied(applied);
     repairs.addApplied(applied);
     if (replay != null) {
-      replay.replayBranch(movedZones == null ? applied : movedZones.takeMovedEffects(applied));
+      replay.replayBranch(
+          movedZones == null ? applied : movedZones.takeMovedEffects(applied, movedVersions));
     }
     if (deliveries != null) {
       deliveries.addApplied(lastSequence, result);

@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.check;
 
 import dev.fenceline.ledger.state.CommitPosition;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
@@ -36,8 +37,12 @@ final class MovedZoneCheck {
         .anyMatch(move -> move.source() == group || move.target() == group);
   }
 
-  /** Keeps the effects in moved zones, and returns {@code applied} with only the others. */
-  Applied takeMovedEffects(Applied applied) {
+  /**
+   * Keeps the effects in moved zones, and returns {@code applied} with only the others. The replay
+   * sorts the streams together, so this checks the order within one, whose latest version of each
+   * resource is in {@code streamVersions}.
+   */
+  Applied takeMovedEffects(Applied applied, Map<String, Long> streamVersions) {
     Applied.Builder moved = applied.toBuilder();
     Applied.Builder others = applied.toBuilder();
     boolean hasMovedEffect = false;
@@ -46,6 +51,10 @@ final class MovedZoneCheck {
       boolean isMoved = context.index().hasMoved(cursor.getResource());
       (isMoved ? others : moved).setVersions(cursor.getIndex(), 0);
       hasMovedEffect |= isMoved;
+      long version = applied.getVersions(cursor.getIndex());
+      if (isMoved && version != 0) {
+        checkStreamOrder(cursor.getResource(), version, streamVersions);
+      }
     }
     if (hasMovedEffect) {
       synchronized (this) {
@@ -53,6 +62,18 @@ final class MovedZoneCheck {
       }
     }
     return others.build();
+  }
+
+  private void checkStreamOrder(String resource, long version, Map<String, Long> streamVersions) {
+    Long previousVersion = streamVersions.put(resource, version);
+    if (previousVersion != null && version < previousVersion) {
+      context
+          .report()
+          .addViolation(
+              Promise.P4,
+              "resource=%s has version=%d after version=%d in one stream"
+                  .formatted(Names.quote(resource), version, previousVersion));
+    }
   }
 
   synchronized void addOutcome(Verdict verdict, long sequence) {

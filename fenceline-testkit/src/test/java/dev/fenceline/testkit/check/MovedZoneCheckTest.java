@@ -50,6 +50,14 @@ final class MovedZoneCheckTest extends CheckTestBase {
   }
 
   @Test
+  void failsP4OnVersionsThatTheTargetAppliesOutOfOrder() throws Exception {
+    moveZone(2, 40);
+    commitLine(1, 4);
+    commitLine(1, 3);
+    assertViolates(checkMovedCluster(), Promise.P4, "version=3 after version=4 in one stream");
+  }
+
+  @Test
   void refusesAnOpenMove() {
     startMove();
     assertThatThrownBy(this::checkMovedCluster).hasMessageContaining("has not ended");
@@ -92,11 +100,12 @@ final class MovedZoneCheckTest extends CheckTestBase {
   }
 
   private void commitLine(long amount, long version) {
-    DecisionKey decision = first.decision().toBuilder().setName("run1-third").build();
+    DecisionKey decision = first.decision().toBuilder().setName("run1-line-" + version).build();
     var branch =
         new SampleBranch(
             moved, decision, List.of(new Effect.PostLedgerLine(account, amount, 0, "")));
-    calls.add(createCommit(branch, 0, 20, commitAtHome(branch, 3000, version)));
+    calls.add(
+        createCommit(branch, 0, 20, commitAtHome(branch, 1000 * Math.max(3, version), version)));
   }
 
   private CheckReport checkMovedCluster() throws IOException, InterruptedException {
