@@ -26,7 +26,9 @@ class RestoreLimitsTest extends RecoveryTestBase {
 
   @Test
   void declaresTheLossOfAnEarlierRestoreThatNoHolderKnows() throws IOException {
-    checkSecondRestoreWithLowerEpoch(true);
+    restoreAgainWithLowerEpoch();
+
+    assertRefused(List.of(), "CONFLICT: the membership log");
   }
 
   @Test
@@ -34,7 +36,13 @@ class RestoreLimitsTest extends RecoveryTestBase {
       value = "Only the clock orders two restores if nothing has a record of the first",
       withExceptions = AssertionError.class)
   void declaresTheLossOfAnEarlierRestoreThatNoMembershipLogKnows() throws IOException {
-    checkSecondRestoreWithLowerEpoch(false);
+    Receipt lost = restoreAgainWithLowerEpoch();
+    cluster.setClusterFile(cluster.config);
+
+    acceptOrThrow(Set.of());
+
+    Receipt head = cluster.groups.get(0).engine.getLastReceipt();
+    assertThat(Restores.findLoss(head, lost.getEpoch(), lost.getSequence())).isNotNull();
   }
 
   /** The state of the backup is at {@code checkpointSequence}, and its log ends at sequence 2. */
@@ -85,17 +93,21 @@ class RestoreLimitsTest extends RecoveryTestBase {
       value = "A state cannot be rewound, and no source has the pruned results",
       withExceptions = AssertionError.class)
   void keepsAnUnrecordedCommitOfAPrunedBackupWithADroppedCheckpoint() throws IOException {
-    planner.commitEffects(0, false, Planner.createLine(0));
-    planner.commitEffects(0, false, Planner.createLine(0));
+    requireCommit(planner.commitEffects(0, false, Planner.createLine(0)));
+    requireCommit(planner.commitEffects(0, false, Planner.createLine(0)));
     EngineGroup original = cluster.groups.get(0);
     cluster.restoreGroup(original, 1);
-    cluster.acceptRestores(directory, List.of());
+    acceptOrThrow(Set.of());
     cluster.backups.add(sequence -> sequence == 1 ? null : original.findResults(sequence));
 
     restoreCutBackup(original, 2);
-    cluster.acceptRestores(directory, List.of());
+    acceptOrThrow(Set.of());
 
-    assertThat(readBalance(0)).isOne();
+    long balance = readBalance(0);
+    if (balance > 1) {
+      throw new IllegalStateException("the dropped commit has applied: balance=" + balance);
+    }
+    assertThat(balance).isOne();
   }
 
   @Test
@@ -147,26 +159,18 @@ class RestoreLimitsTest extends RecoveryTestBase {
         LogRecord.newBuilder().setCommitProof(proof).build().toByteString());
   }
 
-  private void checkSecondRestoreWithLowerEpoch(boolean keepsMembershipLog) throws IOException {
+  /** Returns the last receipt of the history that the second restore loses. */
+  private Receipt restoreAgainWithLowerEpoch() throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.get(0);
     cluster.restoreGroup(original, 1);
-    resumeGroups(List.of());
-    planner.commitEffects(0, false, Planner.createLine(0));
+    acceptOrThrow(Set.of());
+    requireCommit(planner.commitEffects(0, false, Planner.createLine(0)));
     Receipt lost = cluster.groups.get(0).engine.getLastReceipt();
     List.of(1, 2)
         .forEach(group -> cluster.groups.set(group, new EngineGroup(cluster.config, group)));
     cluster.groups.set(0, original.createRestored(1, lost.getEpoch() - 1));
-    if (!keepsMembershipLog) {
-      cluster.setClusterFile(cluster.config);
-    }
-
-    boolean hasResumed = cluster.acceptRestores(directory, List.of()).hasResumed();
-
-    Receipt head = cluster.groups.get(0).engine.getLastReceipt();
-    assertThat(hasResumed && Restores.findLoss(head, lost.getEpoch(), lost.getSequence()) == null)
-        .as("the group has resumed, and its receipts do not declare the block as lost")
-        .isFalse();
+    return lost;
   }
 
   @Test

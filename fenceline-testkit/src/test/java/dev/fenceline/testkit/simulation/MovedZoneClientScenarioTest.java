@@ -50,6 +50,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,8 +186,8 @@ final class MovedZoneClientScenarioTest {
   @Test
   @ExpectedToFail(
       value = "A compensation has one part for each group, and a holder cannot be shortened",
-      withExceptions = IllegalArgumentException.class)
-  void compensatesLeasesWithLongNamesThatAMoveMergesBeyondTheLimit() {
+      withExceptions = ExecutionException.class)
+  void compensatesLeasesWithLongNamesThatAMoveMergesBeyondTheLimit() throws Exception {
     List<Effect> leases =
         IntStream.range(0, 256)
             .<Effect>mapToObj(
@@ -204,11 +205,12 @@ final class MovedZoneClientScenarioTest {
 
     CompletableFuture<Compensation> call = getClient(0).compensate(Scenario.createId("call"));
     cluster.runUntil(Scenario.TIMEOUT, "the compensation has ended", call::isDone);
-    if (call.isCompletedExceptionally()
-        && call.exceptionNow() instanceof IllegalArgumentException oversized) {
-      throw oversized;
+    if (call.isCompletedExceptionally()) {
+      assertThat(call.exceptionNow())
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("the limit is 65536");
     }
-    assertThat(call.join().status()).isEqualTo(Compensation.Status.REVERSED);
+    assertThat(call.get().status()).isEqualTo(Compensation.Status.REVERSED);
   }
 
   @Test

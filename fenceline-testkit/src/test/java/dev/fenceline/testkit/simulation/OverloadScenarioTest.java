@@ -28,8 +28,8 @@ final class OverloadScenarioTest {
   private ProfileLoad load;
 
   @Test
-  void certifiesAtLeastHalfOfTheBaseRateDuringTheBurst() {
-    assertThat(load.certifiedCount).isGreaterThan(BURST_SECONDS * BASE_RATE / 2);
+  void certifiesTwiceTheBaseRateDuringTheBurst() {
+    assertThat(load.certifiedCount).isGreaterThan(BURST_SECONDS * BASE_RATE * 2);
   }
 
   @Test
