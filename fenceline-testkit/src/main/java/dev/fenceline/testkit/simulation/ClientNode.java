@@ -45,9 +45,11 @@ public final class ClientNode extends Node {
     options =
         ClientOptions.DEFAULTS
             .withTimeout(CALL_TIMEOUT)
-            // A workload or a scenario names format 2 in each call that is to use it.
-            .withCertificateFormat(CertificateFormat.VERDICT)
             .withEvidenceListener(evidence -> cluster.recordAlarm(principal, evidence));
+    String format = System.getProperty("fenceline.certificateFormat");
+    if (format != null) {
+      options = options.withCertificateFormat(CertificateFormat.valueOf(format));
+    }
     if (isFaulty()) {
       cluster.getMonitor().getClients().recordFaultyCoordinator(principal.index());
     }
@@ -75,6 +77,18 @@ public final class ClientNode extends Node {
   public boolean isFaulty() {
     return getPrincipal().role() == Principal.Role.COORDINATOR
         && cluster.getPlan().isFaultyCoordinator(getPrincipal().index());
+  }
+
+  /**
+   * Whether the replicas can get different queries for one of its reads. An honest answer to one
+   * can then match two lies about another, so no promise covers the result.
+   */
+  boolean altersQueries() {
+    return isFaulty()
+        && cluster
+            .getPlan()
+            .faultyCoordinator()
+            .contains(FaultyCoordinator.Behavior.CORRUPT_FRAMES);
   }
 
   public FencelineClient getClient() {
@@ -123,11 +137,14 @@ public final class ClientNode extends Node {
     return checkResult(
         opened.thenCompose(
             snapshot -> readPages(snapshot, new PageRequest(limit, Optional.empty()))),
-        resources ->
+        resources -> {
+          if (!altersQueries()) {
             cluster
                 .getMonitor()
                 .getReadSnapshots()
-                .checkSnapshot(start, selection, opened.join().getCursor(), resources));
+                .checkSnapshot(start, selection, opened.join().getCursor(), resources);
+          }
+        });
   }
 
   private static CompletableFuture<List<ResourceState>> readPages(

@@ -96,7 +96,9 @@ final class SnapshotWorkload {
     var _ =
         coordinator
             .readSnapshot(selection, sampler.selectOne(1, 3, PageRequest.MAX_LIMIT))
-            .thenAccept(resources -> checkSum(kind == 2 ? List.of() : resources));
+            .thenAccept(
+                resources ->
+                    checkSum(kind == 2 || coordinator.altersQueries() ? List.of() : resources));
   }
 
   private void checkSum(@Nullable List<ResourceState> resources) {

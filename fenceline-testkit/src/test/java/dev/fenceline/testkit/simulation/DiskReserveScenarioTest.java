@@ -182,7 +182,8 @@ final class DiskReserveScenarioTest {
   void refusesCommitsWhileTheBacklogNeedsTheFreeSpace(boolean isRestarted) {
     scenario = createScenario(2);
     Runnable endDrop =
-        scenario.dropFrames((_, _, frame) -> frame.getCertifiedResults().getVerdictsCount() > 0);
+        scenario.dropFrames(
+            (sender, _, frame) -> sender.isReplicaOf(0) && frame.hasCertifiedResults());
     scenario.awaitCommit(scenario.startCommit(0, "first", Scenario.createLease("vessel", 0, 1)));
     scenario.cluster.listReplicas(0).forEach(Node::kill);
     scenario.cluster.runFor(Duration.ofSeconds(1));

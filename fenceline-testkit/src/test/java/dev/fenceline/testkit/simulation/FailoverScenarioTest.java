@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -27,6 +29,8 @@ final class FailoverScenarioTest {
 
   private Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
   private final List<CompletableFuture<Duration>> latencies = new ArrayList<>();
+  private BiFunction<String, Branch, CompletableFuture<Outcome>> startCommit =
+      (name, branch) -> scenario.startCommit(0, name, branch);
   private int decisionCount;
 
   @ParameterizedTest
@@ -59,8 +63,9 @@ final class FailoverScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 5, 10})
-  void leavesSlowLinkButIgnoresDelayBetweenSites(int siteDelayMs) {
+  @CsvSource({"0, false", "5, false", "10, false", "0, true", "5, true", "10, true"})
+  void leavesSlowLinkButIgnoresDelayBetweenSites(int siteDelayMs, boolean isParallel) {
+    startCommit = isParallel ? scenario::startParallelCommit : scenario::startHomeLastCommit;
     List<Principal> members = scenario.listPrincipals(0);
     for (Principal source : members) {
       delayLinks(
@@ -81,7 +86,11 @@ final class FailoverScenarioTest {
     scenario.cluster.runFor(Duration.ofSeconds(10));
     runSequentialLoad(100);
     assertThat(getMedianLatency()).isLessThan(healthyMedian.multipliedBy(11).dividedBy(10));
-    assertThat(takeWorstLatency()).isLessThan(healthyWorst.multipliedBy(5).dividedBy(4));
+    // One random delay in either group is a large part of a single round, but below the slow
+    // link's.
+    assertThat(takeWorstLatency())
+        .isLessThan(
+            isParallel ? healthyMedian.plusMillis(15) : healthyWorst.multipliedBy(5).dividedBy(4));
     scenario.cluster.runFor(Duration.ofSeconds(60));
     assertThat(scenario.cluster.getEpoch(0)).isEqualTo(1);
   }
@@ -137,8 +146,8 @@ final class FailoverScenarioTest {
               new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane-" + index % 8, name),
               new Effect.ExternalCommand(ClusterPlan.getZone(1) + "/crane-" + index % 8, name));
       latencies.add(
-          scenario
-              .startCommit(0, name, branch)
+          startCommit
+              .apply(name, branch)
               .thenApply(
                   outcome -> {
                     assertThat(outcome).isInstanceOf(Outcome.Committed.class);

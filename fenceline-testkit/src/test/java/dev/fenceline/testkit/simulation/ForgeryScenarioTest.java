@@ -31,7 +31,7 @@ final class ForgeryScenarioTest {
   private final SimulatedCluster cluster = scenario.cluster;
   private final Certificate genuine =
       scenario
-          .awaitCommit(scenario.startCommit(0, "call", Scenario.createLease("a", 0, 1)))
+          .awaitCommit(scenario.startHomeLastCommit("call", Scenario.createLease("a", 0, 1)))
           .certificate();
 
   @Test

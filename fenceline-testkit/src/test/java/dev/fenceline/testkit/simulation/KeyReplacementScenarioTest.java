@@ -291,7 +291,12 @@ class KeyReplacementScenarioTest {
     cluster.listReplicas(1).subList(5, 7).forEach(Node::kill);
     replicas.forEach(Node::start);
 
-    assertThat(commitAcrossGroups(0).attemptCount()).isGreaterThan(3);
+    Outcome.Committed committed = commitAcrossGroups(0);
+
+    // In format 2 the client counts the votes, so its first attempt commits.
+    boolean isVoted = committed.certificate().getFormatVersion() == 2;
+    assertThat(committed.attemptCount()).isGreaterThan(isVoted ? 0 : 3);
+    cluster.runUntilClear(Scenario.TIMEOUT, cluster.getMonitor().getState()::findUnappliedEffect);
   }
 
   /** The replica may have entered the start epoch, and reported for it, before it lost its disk. */

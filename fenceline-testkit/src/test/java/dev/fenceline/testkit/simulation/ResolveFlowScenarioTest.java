@@ -83,7 +83,7 @@ final class ResolveFlowScenarioTest {
   /** The leader asks after 0.5 s, and has moved on twice before the reply arrives. */
   @Test
   void acceptsAReplyAfterItHasAskedAnotherReplica() {
-    scenario.dropFrames((_, _, frame) -> frame.hasCertifiedResults());
+    dropResultsOfHome();
     commitCommands();
     delayLinks(0, 1, Duration.ofSeconds(2));
     awaitRelease(Duration.ofSeconds(3));
@@ -92,7 +92,7 @@ final class ResolveFlowScenarioTest {
   @Test
   void asksOnceAsANewLeader() {
     delayLinks(0, 1, Duration.ofMillis(100));
-    scenario.dropFrames((_, _, frame) -> frame.hasCertifiedResults());
+    dropResultsOfHome();
     commitCommands();
     scenario.changeLeader(1);
     awaitRelease(Duration.ofMillis(200));
@@ -102,7 +102,7 @@ final class ResolveFlowScenarioTest {
   /** Replica 2 is neither the first leader nor its successor, so it has no standby links. */
   @Test
   void asksAsANewLeaderOnceItIsConnected() {
-    scenario.dropFrames((_, _, frame) -> frame.hasCertifiedResults());
+    dropResultsOfHome();
     commitCommands();
     delayLinks(1, 0, Duration.ofMillis(50));
     cluster.getReplica(1, 1).kill();
@@ -114,7 +114,7 @@ final class ResolveFlowScenarioTest {
   /** Each batch stays queued, and is ordered and answered when the quorum returns. */
   @Test
   void sendsFewBatchesToAHomeWithoutAQuorum() {
-    scenario.dropFrames((_, _, frame) -> frame.hasCertifiedResults());
+    dropResultsOfHome();
     commitCommands();
     List<ReplicaNode> paused = cluster.listReplicas(0).subList(4, 7);
     paused.forEach(node -> node.getProcess().pause());
@@ -122,6 +122,10 @@ final class ResolveFlowScenarioTest {
     assertThat(resolvers).hasSizeBetween(1, 45);
     paused.forEach(node -> node.getProcess().resume());
     awaitRelease(Duration.ofSeconds(3));
+  }
+
+  private void dropResultsOfHome() {
+    scenario.dropFrames((sender, _, frame) -> sender.isReplicaOf(0) && frame.hasCertifiedResults());
   }
 
   private void commitCommands() {

@@ -88,6 +88,14 @@ final class Scenario {
         .commit(Duration.ofMinutes(5));
   }
 
+  /** Starts a commit of coordinator 0 whose home decides last, for a format 1 certificate. */
+  CompletableFuture<Outcome> startHomeLastCommit(String name, Branch... branches) {
+    return cluster
+        .getCoordinator(0)
+        .launch(createId(name), List.of(branches))
+        .commit(Duration.ofMinutes(5), CertificateFormat.VERDICT);
+  }
+
   /** Starts a commit of coordinator 0 whose groups vote in parallel. */
   CompletableFuture<Outcome> startParallelCommit(String name, Branch... branches) {
     return cluster

@@ -78,7 +78,7 @@ final class SharedProofScenarioTest {
 
   @Test
   void sendsAVerdictAtOnceIfTheParticipantCannotDeriveIt() {
-    scenario.awaitCommit(scenario.startCommit(0, "home-last", createCommands()));
+    scenario.awaitCommit(scenario.startHomeLastCommit("home-last", createCommands()));
     cluster.runFor(Duration.ofMillis(5));
     assertThat(sentResults).extracting(CertifiedResults::getVerdictsCount).containsExactly(1);
   }

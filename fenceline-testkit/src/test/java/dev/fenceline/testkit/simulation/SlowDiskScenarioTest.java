@@ -3,6 +3,7 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.effect.Effect;
 import java.time.Duration;
@@ -17,7 +18,20 @@ final class SlowDiskScenarioTest {
       value = "Each decision starts with the shortest lifetime and timestamp window",
       withExceptions = AssertionError.class)
   void commitsAcrossGroupsWithinAMinuteWhileEachSyncTakes2Seconds() {
+    checkCommitWithinAMinute(CertificateFormat.VERDICT);
+  }
+
+  @Test
+  void commitsInParallelWithinAMinuteWhileEachSyncTakes2Seconds() {
+    checkCommitWithinAMinute(CertificateFormat.VOTES);
+  }
+
+  private static void checkCommitWithinAMinute(CertificateFormat format) {
     Scenario scenario = new Scenario(ClusterPlan.createDefault(2));
+    scenario
+        .cluster
+        .getCoordinator(0)
+        .changeOptions(options -> options.withCertificateFormat(format));
     for (int group = 0; group < 2; group++) {
       for (ReplicaNode replica : scenario.cluster.listReplicas(group)) {
         replica.addSyncDelay(Duration.ofSeconds(2).toNanos());

@@ -83,7 +83,7 @@ final class CommitTest extends ScriptedTestBase {
   @ParameterizedTest
   @ValueSource(ints = {500, 10_000})
   void returnsARejectionWhoseConflictInAnotherTerminalIsUnreadable(int timeoutMs) {
-    startCluster(FORMAT_1_OPTIONS.withTimeout(Duration.ofMillis(timeoutMs)));
+    startCluster(getOptions().withTimeout(Duration.ofMillis(timeoutMs)));
     var outcome = startCommit(Branch.of(new Effect.AcquireLease("T03/g0/a", 0, 10, "holder")));
     home.answerBatch(
         attempt -> {
@@ -103,7 +103,7 @@ final class CommitTest extends ScriptedTestBase {
 
   @Test
   void collectsTheFailuresOfAllAttemptsInARejection() {
-    startCluster(FORMAT_1_OPTIONS.withFallbackPolicy(ClientOptions.FallbackPolicy.BEST_ONLY));
+    startCluster(getOptions().withFallbackPolicy(ClientOptions.FallbackPolicy.BEST_ONLY));
     var outcome = startCommit(createBranch("a", 0), createBranch("b", 0));
     home.answerBatch(
         attempt ->
@@ -159,6 +159,7 @@ final class CommitTest extends ScriptedTestBase {
   /** A verdict names its attempt and no batch, so it does not show that the proof was executed. */
   @Test
   void keepsTheTimestampProofWhenALeaderAnswersWithTheVerdictOfAnotherBatch() {
+    startCluster(FORMAT_1_OPTIONS);
     var earlier =
         client.commit(new DecisionId("T01/g1", 0, "earlier"), List.of(createBranch("b", 1, 2)));
     cluster.groups.forEach(group -> group.acknowledge(QUORUM));
@@ -208,6 +209,7 @@ final class CommitTest extends ScriptedTestBase {
 
   @Test
   void retriesABlockedBranchWithItsAgeProofInsteadOfALowerRank() {
+    startCluster(FORMAT_1_OPTIONS);
     var outcome = startCommit(createBranch("a", 1), createBranch("b", 0));
 
     ParsedBatch first = remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
@@ -223,6 +225,7 @@ final class CommitTest extends ScriptedTestBase {
 
   @Test
   void releasesTheReservationsOfAnAttemptThatAnotherParticipantBlocks() {
+    startCluster(FORMAT_1_OPTIONS);
     var outcome = startCommit(createBranch("a", 1, 2));
     cluster.groups.get(2).acknowledge(QUORUM);
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
@@ -238,6 +241,7 @@ final class CommitTest extends ScriptedTestBase {
 
   @Test
   void takesTheAgeProofFromTheBlockedOneOfTwoVotesWithEqualProposals() {
+    startCluster(FORMAT_1_OPTIONS);
     assertThat(startCommit(createBranch("a", 1, 2))).isNotDone();
     cluster.groups.get(2).acknowledge(QUORUM);
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
@@ -249,6 +253,7 @@ final class CommitTest extends ScriptedTestBase {
 
   @Test
   void asksTheHomeGroupWhileAParticipantKeepsBlocking() {
+    startCluster(FORMAT_1_OPTIONS);
     var outcome = startCommit(createBranch("a", 0, 1));
     for (int attemptNumber = 1; attemptNumber <= 6; attemptNumber++) {
       remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.BLOCKED));
@@ -262,6 +267,7 @@ final class CommitTest extends ScriptedTestBase {
 
   @Test
   void reportsATimeoutAsUnknownAndReleasesTheReservations() {
+    startCluster(FORMAT_1_OPTIONS);
     var outcome = client.commit(ID, List.of(createBranch("a", 1, 2)), Duration.ofMillis(100));
     cluster.groups.forEach(group -> group.acknowledge(QUORUM));
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
@@ -271,6 +277,18 @@ final class CommitTest extends ScriptedTestBase {
             listKinds(
                 home.answerBatch(attempt -> createReleased(attempt, ReleaseReason.CANCELLED))))
         .containsExactly(RESOLVE);
+  }
+
+  @Test
+  void reportsATimeoutOfParallelVotesAsUnknownAndAsksTheHomeToResolveThem() {
+    startCluster(ClientOptions.DEFAULTS);
+    var outcome = client.commit(ID, List.of(createBranch("a", 1, 2)), Duration.ofMillis(100));
+    cluster.groups.forEach(group -> group.acknowledge(QUORUM));
+    assertThat(listKinds(home.takeBatch())).containsExactly(COMMIT);
+    remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
+    cluster.scheduler.advance(120);
+    assertThat(getResult(outcome)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(home.takeBatches(0)).flatMap(ScriptedTestBase::listKinds).contains(RESOLVE);
   }
 
   @Test
@@ -313,10 +331,10 @@ final class CommitTest extends ScriptedTestBase {
     Answer.Builder answer = Answer.newBuilder();
     answer.getOutcomeBuilder().getOutcomeBuilder().setKind(OutcomeKind.COMMITTED);
     home.answerReads(answer, 0, 1, 2, 3, 4, 5, 6);
-    // Only the cancelled attempt names the participant.
+    // In format 1, only the cancelled attempt names the participant.
     home.answerBatch(
         attempt ->
-            attempt.findFence(1) == null
+            attempt.findFence(1) == null || attempt.isParallel()
                 ? createCommitted(attempt, 0)
                 : createReleased(attempt, ReleaseReason.CANCELLED));
 
@@ -506,6 +524,7 @@ final class CommitTest extends ScriptedTestBase {
 
   @Test
   void resubmitsAResolveThatAFullDiskRefusedBesideACommitWithVotes() {
+    startCluster(FORMAT_1_OPTIONS);
     var outcome = startCommit(createBranch("a", 1));
     remote.answerBatch(attempt -> createVote(attempt, CandidateStatus.RESERVED));
     ParsedBatch commit = home.takeBatch();

@@ -68,6 +68,7 @@ final class CommitWindowTest extends ScriptedTestBase {
 
   @Test
   void reservesNothingElsewhereWhileOneGroupIsFullAndDelaysNoOtherCommit() {
+    startCluster(FORMAT_1_OPTIONS);
     startCommits(LIMIT, 0, 2);
     startCommits(5, 0, 1, 2);
     startCommits(1, 0, 1);

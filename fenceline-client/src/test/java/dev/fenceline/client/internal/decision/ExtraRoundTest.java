@@ -64,6 +64,7 @@ final class ExtraRoundTest extends ScriptedTestBase {
 
   @Test
   void marksAReserveThatOnlyRulesOutABranchAsUrgent() {
+    startCluster(FORMAT_1_OPTIONS);
     Decision decision = client.launch(ID, List.of(createBranch("a", 0, 1), createBranch("b", 0)));
     home.acknowledge(QUORUM);
     remote.answerLaunches(
@@ -79,6 +80,7 @@ final class ExtraRoundTest extends ScriptedTestBase {
 
   @Test
   void marksTheCommitAfterASlowVoteAsUrgent() {
+    startCluster(FORMAT_1_OPTIONS);
     assertThat(isCommitUrgentAfterVote(2 * ROUND_MS)).isTrue();
   }
 

@@ -93,6 +93,7 @@ final class LyingReplicaTest extends ScriptedTestBase {
 
   @Test
   void ignoresAVoteThatAnotherGroupCertified() {
+    startCluster(FORMAT_1_OPTIONS);
     assertThat(startCommit(createBranch("a", 1))).isNotDone();
     ParsedBatch batch = remote.takeBatch();
     Result vote = createVote(getAttempt(batch), CandidateStatus.RESERVED);
@@ -141,7 +142,7 @@ final class LyingReplicaTest extends ScriptedTestBase {
   @Test
   void reportsAForkAndStopsTrustingTheGroup() {
     List<Evidence> evidence = new ArrayList<>();
-    startCluster(FORMAT_1_OPTIONS.withEvidenceListener(evidence::add));
+    startCluster(getOptions().withEvidenceListener(evidence::add));
     var first = startCommit(createBranch("a", 0));
     home.answerBatch(attempt -> createCommitted(attempt, 0));
     var second = startCommit(createBranch("b", 0));

@@ -75,7 +75,7 @@ final class OutageAdmissionTest extends ScriptedTestBase {
 
   @Test
   void leavesPermitsForOtherGroupsBesideTheReadsOfASilentOne() {
-    startCluster(FORMAT_1_OPTIONS.withMaxRequestCount(100));
+    startCluster(getOptions().withMaxRequestCount(100));
     assertThatThrownBy(
             () -> {
               for (int count = 0; count <= 100; count++) {

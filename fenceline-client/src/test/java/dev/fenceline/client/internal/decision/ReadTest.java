@@ -205,7 +205,7 @@ final class ReadTest extends ScriptedTestBase {
 
   @Test
   void retransmitsEveryReadToASilentReplica() {
-    startCluster(FORMAT_1_OPTIONS.withTimeout(Duration.ofMinutes(3)));
+    startCluster(getOptions().withTimeout(Duration.ofMinutes(3)));
     List<Frame> requests = startReads(64);
 
     cluster.scheduler.advance(120_000);

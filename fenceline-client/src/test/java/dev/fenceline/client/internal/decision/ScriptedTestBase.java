@@ -14,13 +14,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Gives each test a client, its home group and two other groups. */
+/** Runs each test in both formats, with a client, its home group and two other groups. */
+@ParameterizedClass
+@EnumSource(CertificateFormat.class)
 abstract class ScriptedTestBase {
-  /** The scripts answer in the order of format 1, with the home last. */
+  /** For a script that answers in the order of format 1, with the home last. */
   static final ClientOptions FORMAT_1_OPTIONS =
       ClientOptions.DEFAULTS.withCertificateFormat(CertificateFormat.VERDICT);
 
+  @Parameter CertificateFormat format;
   ScriptedCluster cluster;
   ClientEndpoint client;
   ScriptedGroup home;
@@ -28,7 +34,11 @@ abstract class ScriptedTestBase {
 
   @BeforeEach
   void startCluster() {
-    startCluster(FORMAT_1_OPTIONS);
+    startCluster(getOptions());
+  }
+
+  ClientOptions getOptions() {
+    return ClientOptions.DEFAULTS.withCertificateFormat(format);
   }
 
   void startCluster(ClientOptions options) {

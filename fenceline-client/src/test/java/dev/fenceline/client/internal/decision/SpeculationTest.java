@@ -205,7 +205,7 @@ final class SpeculationTest extends ScriptedTestBase {
 
   @Test
   void sendsBranchesOnlyAfterTheChoiceWithoutSpeculation() {
-    startCluster(FORMAT_1_OPTIONS.withSpeculationEnabled(false));
+    startCluster(getOptions().withSpeculationEnabled(false));
     Decision decision = client.launch(ID, List.of(createBranch("a", 0)));
     assertThat(countLaunches()).isZero();
     assertThat(decision.commit()).isNotDone();
@@ -214,7 +214,7 @@ final class SpeculationTest extends ScriptedTestBase {
 
   @Test
   void refusesInvalidInputAndExcessWorkAtOnce() {
-    startCluster(FORMAT_1_OPTIONS.withMaxDecisionCount(1));
+    startCluster(getOptions().withMaxDecisionCount(1));
     List<Branch> valid = List.of(createBranch("a", 0));
     assertThatThrownBy(() -> client.launch(ID, List.of())).hasMessageContaining("branch count=0");
     assertThatThrownBy(() -> client.launch(new DecisionId("T01/g0", 5, "x"), valid))

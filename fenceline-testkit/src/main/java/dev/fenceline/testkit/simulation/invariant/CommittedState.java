@@ -7,7 +7,6 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Membership;
-import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
@@ -80,8 +79,7 @@ public final class CommittedState {
   private final Map<ReleaseReason, Integer> releaseCounts = new EnumMap<>(ReleaseReason.class);
   private final Set<List<Long>> epochs = new HashSet<>();
 
-  /** From before the switch to version 4, or imported. Their homes may promise no extension. */
-  private final Set<DecisionKey> outcomesWithoutLeaseEnd = new HashSet<>();
+  private final LeaseEndMonitor leaseEnds;
 
   /** The moves whose targets have committed their activation. */
   private final Set<Integer> activatedMoveIds = new HashSet<>();
@@ -94,6 +92,7 @@ public final class CommittedState {
     this.membership = membership;
     this.violations = violations;
     this.requests = requests;
+    this.leaseEnds = new LeaseEndMonitor(membership.getConfig(), violations);
     addChains(membership.getConfig());
     membership.addListener(this::addChains);
   }
@@ -243,6 +242,13 @@ public final class CommittedState {
         case ZONE_MOVE -> observeZoneMove(result.getZoneMove());
         default -> {}
       }
+      if (result.hasVerdict()) {
+        DecisionKey.Builder original = result.getVerdict().getDecision().toBuilder();
+        leaseEnds.observeVerdict(
+            receipt.getGroup(),
+            result.getVerdict(),
+            decisions.get(original.setIsCompensation(false).build()));
+      }
     }
     blockCount++;
   }
@@ -278,6 +284,7 @@ public final class CommittedState {
     }
     Vote first = votes.putIfAbsent(new VoteKey(vote.getAttemptId(), receipt.getGroup()), vote);
     if (first == null) {
+      leaseEnds.observeVote(receipt.getGroup(), vote);
       ParsedAttempt attempt = checkFence(receipt, vote.getDecision(), vote.getAttemptId());
       if (attempt != null && attempt.isParallel()) {
         if (attempt.homeGroup() == receipt.getGroup()) {
@@ -342,7 +349,6 @@ public final class CommittedState {
       recordOutcome(
           homeVoteReceipts.getOrDefault(outcome.getAttemptId(), receipt), decision, outcome);
     }
-    checkLastLeaseEnd(verdict);
   }
 
   /**
@@ -458,43 +464,7 @@ public final class CommittedState {
     return effects == null ? List.of() : effects;
   }
 
-  private void checkLastLeaseEnd(Verdict verdict) {
-    DecisionKey original = verdict.getDecision().toBuilder().setIsCompensation(false).build();
-    Decided decided = decisions.get(original);
-    if (verdict.hasOutcome() && !verdict.hasLastLeaseEnd()) {
-      outcomesWithoutLeaseEnd.add(verdict.getDecision());
-    }
-    if (decided != null
-        && verdict.hasLastLeaseEnd()
-        && !(verdict.getLastLeaseEnd() == 0
-            && (outcomesWithoutLeaseEnd.contains(original) || hasVersion3Vote(decided.outcome())))
-        && verdict.getLastLeaseEnd() != RetentionPolicy.UNKNOWN_LEASE_END) {
-      violations.check(
-          // A home that counts the votes late retains the commit from that time on.
-          verdict.getLastLeaseEnd() == findLastLeaseEnd(decided)
-              || (decided.outcome().getIsVoted()
-                  && verdict.getLastLeaseEnd()
-                      > Math.max(findLastLeaseEnd(decided), decided.decision().getDate())),
-          Invariant.RETENTION,
-          "%s has last_lease_end=%d for %s",
-          verdict.getDecision(),
-          verdict.getLastLeaseEnd(),
-          decided.effects());
-    }
-  }
-
-  /** A group that has reserved its part under rules version 3 may prune it by its date alone. */
-  private boolean hasVersion3Vote(DecisionOutcome outcome) {
-    return outcome.getBranch().getPartsList().stream()
-        .map(part -> votes.get(new VoteKey(outcome.getAttemptId(), part.getGroup())))
-        .filter(Objects::nonNull)
-        .flatMap(vote -> vote.getCandidatesList().stream())
-        .anyMatch(
-            candidate ->
-                candidate.getStatus() == CandidateStatus.RESERVED && !candidate.hasLastLeaseEnd());
-  }
-
-  private static long findLastLeaseEnd(Decided decided) {
+  static long findLastLeaseEnd(Decided decided) {
     return decided.effects().values().stream()
         .flatMap(List::stream)
         .mapToLong(
