@@ -38,7 +38,7 @@ final class FailureCauses {
       return "the connection was closed or reset";
     }
     if (failure instanceof SSLHandshakeException) {
-      return "the TLS handshake failed, so the peer belongs to another cluster or a certificate has expired";
+      return "the TLS handshake failed, so the peer belongs to another cluster or program";
     }
     if (session.getPeerName() == null) {
       return "the peer completed no TLS handshake, so it is stopping or the address belongs to another service";

@@ -1,0 +1,39 @@
+# Tests that had been weakened
+
+Found by a model-run reviewer, who compared the tests of `09359e4` and 0.3.0. This entry covers those that the fixes of the restore oracle and the executors had not restored.
+
+| test | what it let pass | now | what the strict test showed |
+| --- | --- | --- | --- |
+| Scripted client tests and simulator scenarios | Any bug of format 2, the default: they were pinned to format 1. | The client tests run in both formats. The scenarios have the default, and `format-1-scenarios` repeats them. | 22 test methods failed, and none on a bug: see below. |
+| The pruning scenario's late retries | The same | Either format | Passes |
+| The peak scenario's final calls | Aborts that starve lookups | They run together again. | Passes, since aborts are now admitted like launches. |
+| `deliveries` | Skipped commands in any group | Only in the recovered shard's groups | Passes |
+| `command_states` | Any state from an application | Its reports are exactly the winner's commands, and the state is theirs. | Passes |
+| `retained_outcomes` | A blocked window that is pruned early | It counts like a lease. | Passes |
+| `statuses` | Any expired snapshot at the peak or after a restore | Only one that spans a restore, or a page that spans a zone move | Passes |
+| The id of a lost original's compensation | Any effects | Computed, with its `expect_version` | Passes |
+| The peak's rate | A collapse: 282 of 2,000/s passed. | 90% before and after the faults and a third overall, after the first ramp of 30 s | At 300/s on 12 shared cores: 288, 303 and 153 |
+| `check` on a moved zone | Versions out of order in one stream | Reported as P4 | `MovedZoneCheckTest.failsP4OnVersionsThatTheTargetAppliesOutOfOrder` |
+| The simulator's `last_lease_end` | 0 for **every** format 2 commit, since the monitor's own verdict lacked the field; any larger value; any unknown one | `LeaseEndMonitor`: equality. A run that starts before version 5 may have a later date's time that the group's clock has reached, and 0 or unknown only for an attempt of version 3. | Passes |
+| Expected failures of restores and merged parts | A failed setup, a refusal, any `IllegalArgumentException` | The setup throws another type, and the failure is pinned. | `declaresTheLossOfAnEarlierRestoreThatNoHolderKnows` passes by a refusal, which it now asserts. |
+| `OverloadScenarioTest` | 51 of 600 decisions/s | 200 | 256 |
+
+**Format 2 in the scripts.** 11 client tests and 3 scenarios script format 1's messages, and name that format. One client test and 6 scenarios now run in both.
+The expected failure on slow disks is one of format 1 alone. `leavesSlowLinkButIgnoresDelayBetweenSites` compared two maxima of 100 latencies: in format 2 one commit took 11.4 ms
+against a limit of 10.3, by a delay at the leader of the *other* group. Format 1 keeps that limit. In format 2 no commit may exceed the healthy median by the slow link's 15 ms.
+
+**A false alarm.** The simulator no longer checks the snapshots of a coordinator that alters its own queries ([seed 5041479](fresh-seeds.md)). No seed is known to show it on this build.
+
+## Every scenario and planted bug in CI
+
+CI ran 1 of 8 black-box scenarios and 6 of 53 planted bugs. All scenarios still passed, at load averages of 90 to 160 on 32 cores, and every planted bug is detected.
+
+| option for the planted bugs | result |
+| --- | --- |
+| Search seeds for each, as before | A seed costs about 1 s in a cold JVM. `backlog-on-hybrid-clock` passed 400 CPU-seconds of seeds, and `balance-of-earlier-call` 120 seeds of its profile. A rare failure also [vanishes with the schedule](bug-test-6-planted-bug-undetected.md). |
+| Redefine the patched classes in one warm JVM | No faster on a busy machine: 61 seeds in 104 s. |
+| **Seeds for the 18 that fail over a tenth of them, and a directed test for the other 35** | 4 to 55 s each on a busy machine. `no-timestamp-proof` needed a new test. |
+
+So CI no longer shows that *random seeds* find the 5 rare bugs that it used to search for. `SEED_COUNT` still measures that.
+
+The peak runs at 300/s in CI, since 2,000/s takes the whole machine for 17 minutes. It no longer runs `fenceline train`, which would change the jars' directory under the other jobs.
