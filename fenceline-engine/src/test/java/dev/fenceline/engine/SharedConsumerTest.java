@@ -500,6 +500,21 @@ final class SharedConsumerTest {
     assertThat(state.getInheritedCursor()).isLessThan(commandCursor);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsNothingForASubscriberAfterARestartWithOtherOptions(boolean hasFilter) {
+    addApplications(2, 3, 4);
+    takeOver(2, createFiltered(2));
+    takeOver(3, createFiltered(3));
+    FailoverUpdate other = hasFilter ? createFiltered(3) : createUnfiltered(2);
+    readState(2, other.toBuilder().setRevision(readState(2, other).getRevision()).build());
+    commitCommand();
+    long commandCursor = CommandCursors.createBlockEnd(getSequence());
+    getGroup().acknowledgeBlocks(4);
+
+    assertThat(takeOver(2, createFiltered(2)).getInheritedCursor()).isLessThan(commandCursor);
+  }
+
   @Nested
   final class BusyExecutor {
     /** The active instance advances between each two polls of consumer 2. */

@@ -78,13 +78,16 @@ final class Applications {
 
   void recordInstance(int consumer, FailoverUpdate update) {
     endSubscription(consumer);
-    instances.put(
-        consumer,
-        ExecutorInstance.newBuilder()
+    ExecutorInstance.Builder instance =
+        instances.getOrDefault(consumer, ExecutorInstance.getDefaultInstance()).toBuilder()
             .setConsumer(consumer)
             .setSharedConsumer(update.getSharedConsumer())
-            .setScope(update.getScope())
-            .build());
+            .setScope(update.getScope());
+    if (update.getScope() == CommandScope.SCOPE_FILTERED
+        && !instance.getFilteredConsumersList().contains(update.getSharedConsumer())) {
+      instance.addFilteredConsumers(update.getSharedConsumer());
+    }
+    instances.put(consumer, instance.build());
   }
 
   /** No later first start runs a command that {@code state} may have claimed without a name. */
@@ -99,9 +102,13 @@ final class Applications {
     return instances.containsKey(consumer);
   }
 
-  /** An instance that waits with another scope counts too. */
-  boolean hasInstances() {
-    return !instances.isEmpty();
+  /** Only a removal from the group abandons a state. A restart with other options does not. */
+  boolean isAbandoned(FailoverStateOrBuilder state) {
+    return instances.values().stream()
+        .noneMatch(
+            instance ->
+                state.getScope() == CommandScope.SCOPE_ALL
+                    || instance.getFilteredConsumersList().contains(state.getSharedConsumer()));
   }
 
   List<Integer> listInstances(FailoverStateOrBuilder state) {

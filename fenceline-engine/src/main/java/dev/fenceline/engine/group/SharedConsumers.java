@@ -364,7 +364,6 @@ public final class SharedConsumers {
     applications.recordSkippedBlocks(findPassedSequence(), group.sequence - 1);
     boolean isFiltered = update.getScope() == CommandScope.SCOPE_FILTERED;
     if (!isFiltered) {
-      // No instance remains, since a subscriber may have run the commands that no filter selected.
       applications.recordInstance(sender, update);
       long cursor = findSlowestApplication().orElseThrow().getFinishedCursor();
       state
@@ -481,23 +480,24 @@ public final class SharedConsumers {
 
   /** Skips the blocks that were pruned, or left to a subscriber, since the last instance left. */
   private void restartIfAbandoned(int sender, FailoverUpdate update, FailoverState.Builder state) {
-    List<Integer> instances = applications.listInstances(state);
-    if (!states.containsKey(state.getSharedConsumer()) || instances.contains(sender)) {
+    if (!states.containsKey(state.getSharedConsumer())
+        || applications.listInstances(state).contains(sender)) {
       return;
     }
     long finishedSequence = CommandCursors.getCoveredSequence(state.getFinishedCursor());
     boolean isPruned = finishedSequence < group.retention.getPrunedSequence();
     boolean isUndeclared = state.getScope() == CommandScope.SCOPE_UNDECLARED;
-    // Each instance continues an unfiltered state, also one that waits with a filter.
-    boolean hasInstance =
-        state.getScope() == CommandScope.SCOPE_ALL
-            ? applications.hasInstances()
-            : !instances.isEmpty();
+    // A subscriber may have run the commands that no filter selected.
+    boolean dropsFilters =
+        state.getScope() == CommandScope.SCOPE_FILTERED
+            && update.getScope() == CommandScope.SCOPE_ALL;
     long sequence = 0;
     if (isPruned || (isUndeclared && state.getSharedConsumer() != update.getSharedConsumer())) {
       // Under rules version 4, another index would have been a first start too.
       sequence = applications.findStartSequence(sender);
-    } else if (isUndeclared ? !hasKnownMember(state) : !hasInstance) {
+    } else if (isUndeclared
+        ? !hasKnownMember(state)
+        : dropsFilters || applications.isAbandoned(state)) {
       sequence = applications.findSubscriberSequence();
     }
     if (sequence > finishedSequence) {

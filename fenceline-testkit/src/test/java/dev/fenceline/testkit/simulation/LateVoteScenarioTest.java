@@ -3,6 +3,8 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.CertificateFormat;
+import dev.fenceline.client.ClientOptions.FallbackPolicy;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -82,6 +84,23 @@ final class LateVoteScenarioTest {
       attemptCounts.add(commitDebits("call-" + count).attemptCount());
     }
     assertThat(attemptCounts.subList(3, 8)).containsOnly(1);
+  }
+
+  @Test
+  void defersNoVoteForASlowGroupThatOnlyAFallbackUses() {
+    ClientNode coordinator = scenario.cluster.getCoordinator(0);
+    coordinator.changeOptions(options -> options.withFallbackPolicy(FallbackPolicy.ALL));
+    delayRequests(1);
+    MonitoredDecision decision =
+        coordinator.launch(
+            Scenario.createId("call"),
+            List.of(Branch.of(createDebit(0, NO_GROUP)), createDebits(NO_GROUP)));
+    scenario.awaitResult(decision.getDecision().awaitSpeculations());
+
+    var call = decision.commit(Scenario.TIMEOUT, CertificateFormat.VOTES);
+    scenario.cluster.runFor(QUEUE_DELAY);
+
+    assertThat(call.getNow(null)).isInstanceOf(Outcome.Committed.class);
   }
 
   @Test

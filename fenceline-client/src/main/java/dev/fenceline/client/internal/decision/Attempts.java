@@ -78,7 +78,12 @@ final class Attempts {
 
   CandidateSelector createSelector(int homeGroup, boolean isContended, boolean isFirstAttempt) {
     return new CandidateSelector(
-        fallbackPolicy, recentLeases, homeGroup, isContended, isFirstAttempt);
+        fallbackPolicy,
+        recentLeases,
+        group -> getCommitWindow(group).hasRoom(),
+        homeGroup,
+        isContended,
+        isFirstAttempt);
   }
 
   /** Returns how far below the cap a corrected expiry stays. */
@@ -145,7 +150,13 @@ final class Attempts {
     boolean isSyncKnown =
         environment.membership().getConfig().getProtocolVersion().reportsSyncLatency();
     return attempt.getIsParallel()
-        ? new ParallelRun(environment.scheduler(), sessions, window, plan, isSyncKnown)
+        ? new ParallelRun(
+            environment.scheduler(),
+            sessions,
+            window,
+            plan,
+            selection.getRequiredGroups(),
+            isSyncKnown)
         : new HomeLastRun(environment.scheduler(), sessions, window, plan);
   }
 

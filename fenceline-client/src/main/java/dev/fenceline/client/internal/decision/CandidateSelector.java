@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the candidates of one attempt. See journal/fallback-candidates.md. */
@@ -21,6 +22,8 @@ final class CandidateSelector {
   private final List<EncodedBranch> candidates = new ArrayList<>(4);
   private final BitSet groups = new BitSet();
   private final BitSet votingGroups = new BitSet();
+  private final BitSet requiredGroups = new BitSet();
+  private final IntPredicate hasWindowRoom;
   private final int homeGroup;
   private final boolean isFirstAttempt;
   private @Nullable PartLaunch missingLaunch;
@@ -30,16 +33,19 @@ final class CandidateSelector {
   CandidateSelector(
       ClientOptions.FallbackPolicy policy,
       RecentLeases recentLeases,
+      IntPredicate hasWindowRoom,
       int homeGroup,
       boolean isContended,
       boolean isFirstAttempt) {
     this.policy = policy;
     this.recentLeases = recentLeases;
+    this.hasWindowRoom = hasWindowRoom;
     this.isContended = isContended;
     this.homeGroup = homeGroup;
     this.isFirstAttempt = isFirstAttempt;
     groups.set(homeGroup);
     votingGroups.set(homeGroup);
+    requiredGroups.set(homeGroup);
   }
 
   /**
@@ -70,6 +76,9 @@ final class CandidateSelector {
       candidates.add(branch);
       groups.or(union);
       votingGroups.or(votingUnion);
+      if (feasibleCount == 0) {
+        requiredGroups.or(votingUnion);
+      }
       if (failingGroup == NO_GROUP && feasibleCount++ == 0) {
         expectedWinner = branch;
       }
@@ -84,6 +93,11 @@ final class CandidateSelector {
   /** Returns the home group and every group of a candidate. */
   BitSet getGroups() {
     return groups;
+  }
+
+  /** Returns the groups that vote on the expected winner and above. Only they may delay it. */
+  BitSet getRequiredGroups() {
+    return requiredGroups;
   }
 
   /** Returns whether the home group is expected to need the vote of {@code group}. */
@@ -121,6 +135,9 @@ final class CandidateSelector {
   }
 
   private boolean isFallbackAllowed(BitSet union, int feasibleCount) {
+    if (!union.stream().allMatch(group -> requiredGroups.get(group) || hasWindowRoom.test(group))) {
+      return false;
+    }
     return switch (policy) {
       case BEST_ONLY -> false;
       case ALL -> true;

@@ -187,7 +187,8 @@ final class CommitCall extends PendingCall<Outcome>
       awaitLaunch(selection.getMissingLaunch());
     } else if (!launchProbes.listExhaustedLaunches(selection, format).isEmpty()) {
       handleFullDisks(launchProbes.listExhaustedLaunches(selection, format));
-    } else if (attemptCount == 0 && !windows.passWindows(attempts, selection.getGroups(), this)) {
+    } else if (attemptCount == 0
+        && !windows.passWindows(attempts, selection.getRequiredGroups(), this)) {
       state = CommitState.Queued.INSTANCE;
     } else if (launchProbes.probeStalledGroups(selection)) {
       startAttemptIfReady();

@@ -13,6 +13,7 @@ import dev.fenceline.protocol.wire.ReleaseReason;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Verdict;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class ParallelRun extends AttemptRun {
   /** Whether leaders report their log syncs, which tells a slow disk from a queue. */
   private final boolean isSyncKnown;
 
+  private final BitSet requiredGroups;
   private final List<GroupSession> deferredGroups = new ArrayList<>();
   private List<GroupSession> lateGroups = List.of();
 
@@ -32,8 +34,10 @@ final class ParallelRun extends AttemptRun {
       GroupSessions sessions,
       TimestampWindow timestampWindow,
       AttemptPlan plan,
+      BitSet requiredGroups,
       boolean isSyncKnown) {
     super(scheduler, sessions, timestampWindow, plan);
+    this.requiredGroups = requiredGroups;
     this.isSyncKnown = isSyncKnown;
   }
 
@@ -41,7 +45,9 @@ final class ParallelRun extends AttemptRun {
   protected void sendRequests() {
     deferredGroups.add(plan.home());
     deferredGroups.addAll(plan.participants());
-    lateGroups = selectLateGroups(deferredGroups);
+    lateGroups =
+        selectLateGroups(
+            deferredGroups.stream().filter(each -> requiredGroups.get(each.group)).toList());
     deferredGroups.removeAll(lateGroups);
     lateGroups.forEach(this::requestFirstVote);
     sendDeferredRequests();

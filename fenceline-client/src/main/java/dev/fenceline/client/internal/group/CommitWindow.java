@@ -81,11 +81,15 @@ public final class CommitWindow {
 
   /** Returns whether a commit may start now. Otherwise it queues {@code waiter}. */
   public boolean passOrWait(Waiter waiter) {
-    if (waiters.isEmpty() && computeRoom() > 0) {
+    if (hasRoom()) {
       return true;
     }
     waiters.put(waiter, ticker.getResponsiveNanos());
     return false;
+  }
+
+  public boolean hasRoom() {
+    return waiters.isEmpty() && computeRoom() > 0;
   }
 
   public void removeWaiter(Waiter waiter) {
