@@ -178,14 +178,15 @@ def check_lost_database() -> None:
     assert read_executed_ids() == executed_ids, "a rebuilt database repeated commands"
 
 
-def commit_and_await_command(name: str) -> dict[str, Any]:
+def commit_and_await_command(name: str, directory: str = "cluster") -> dict[str, Any]:
     effect = {"op": "external_command", "resource": "T01/quay-1/hoist", "command": name}
     branches = Path("branches.json")
     branches.write_text(json.dumps({"branches": [{"effects": [effect]}]}))
     decision = ["--home=T01/quay-1", f"--name={name}"]
-    run_fenceline("decision", "commit", *decision, str(branches))
+    run_command = partial(run_fenceline, directory=directory)
+    run_command("decision", "commit", *decision, str(branches))
     wait_option = f"--wait-ms={TIMEOUT_SECONDS * 1000}"
-    answer = run_fenceline("decision", "commands", *decision, wait_option, effect["resource"])
+    answer = run_command("decision", "commands", *decision, wait_option, effect["resource"])
     report: dict[str, Any] = json.loads(answer)["reports"][0]
     return report
 
@@ -261,6 +262,35 @@ def check_zone_moves() -> None:
     assert read_names() == names, f"with an added group, the commands ran as {read_names()}"
 
 
+def check_pruned_group() -> None:
+    run_command = partial(run_fenceline, directory="pruned")
+    sizes = ["--groups=1", "--terminals=1", "--coordinators=1", "--consumers=1"]
+    settings = ["--set=retention_seconds=15", "--set=date_granularity_seconds=1"]
+    run_command("cluster", "init", *sizes, *settings, "--base-port=0")
+    effect = {"op": "external_command", "resource": "T01/quay-1/hoist", "command": "early"}
+    branches = Path("early.json")
+    branches.write_text(json.dumps({"branches": [{"effects": [effect]}]}))
+
+    def commit_and_check_pruning() -> bool:
+        name = f"--name={time.monotonic_ns()}"
+        run_command("decision", "commit", "--home=T01/quay-1", name, str(branches))
+        history = json.loads(run_command("resource", "history", effect["resource"]))
+        return bool(history.get("pruned_version"))
+
+    with ExitStack() as stack:
+        stack.callback(run_command, "cluster", "stop")
+        run_command("cluster", "start", "--no-gateway")
+        wait_until(commit_and_check_pruning)
+        run_command("member", "add", "consumer-1", "--groups=0")
+        consumer = [*CONSUMER[:-3], "pruned/members/consumer-1", "1", "pruned.db"]
+        assert subprocess.call([*consumer, "init", "execute-commands"]) == 1
+        subprocess.check_call([*consumer, "init", "share-commands", "1"])
+        process = stack.enter_context(subprocess.Popen([*consumer, "run"]))
+        stack.callback(process.kill)
+        assert commit_and_await_command("after-pruning", "pruned")["consumer"] == 1
+        wait_until(lambda: execute_sql("SELECT * FROM effects", Path("pruned.db")) != [])
+
+
 def main() -> None:
     subprocess.check_call([*CONSUMER, "init", "execute-commands"])
     check_crashes_under_load()
@@ -270,6 +300,7 @@ def main() -> None:
     check_lost_database()
     check_takeover()
     check_zone_moves()
+    check_pruned_group()
     print(f"Saved {count_effects()} effects and ran {len(read_executed_ids())} commands.")
 
 

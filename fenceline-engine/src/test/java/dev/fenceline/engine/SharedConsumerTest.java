@@ -515,6 +515,19 @@ final class SharedConsumerTest {
     assertThat(takeOver(2, createFiltered(2)).getInheritedCursor()).isLessThan(commandCursor);
   }
 
+  @Test
+  void leavesNoClaimedCommandToTheLedger() {
+    addApplications(2);
+    takeOver(2, createFiltered(2));
+    DecisionKey claimed = commitCommand();
+    claimCommand(2, createFiltered(2), claimed);
+
+    takeOver(2, createFiltered(2));
+    advance(2, createFiltered(2), /* finishes= */ true);
+
+    assertThat(lookUp(claimed)).isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
   @Nested
   final class BusyExecutor {
     /** The active instance advances between each two polls of consumer 2. */

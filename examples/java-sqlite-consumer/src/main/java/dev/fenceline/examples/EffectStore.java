@@ -76,9 +76,12 @@ final class EffectStore implements AutoCloseable {
             "jdbc:sqlite:" + file.toUri() + "?mode=rw&synchronous=EXTRA&busy_timeout=30000");
   }
 
-  /** Creates a database that starts at the first block of each group in {@code heads}. */
+  /** Creates a database that starts each group at the value for its head. */
   static void createDatabase(
-      Path file, List<Position> heads, boolean skipsCommands, OptionalInt sharedConsumer)
+      Path file,
+      Map<Position, Position> startsByHead,
+      boolean skipsCommands,
+      OptionalInt sharedConsumer)
       throws IOException, SQLException {
     try (EffectStore store = new EffectStore(Files.createFile(file));
         Statement statement = store.connection.createStatement()) {
@@ -90,8 +93,8 @@ final class EffectStore implements AutoCloseable {
               store.executeUpdate(
                   "INSERT INTO shared_consumer VALUES (?)", sharedConsumer.getAsInt());
             }
-            for (Position head : heads) {
-              store.addGroup(Position.createStart(head.getGroup()), head, skipsCommands);
+            for (Map.Entry<Position, Position> start : startsByHead.entrySet()) {
+              store.addGroup(start.getValue(), start.getKey(), skipsCommands);
             }
           });
     }

@@ -82,7 +82,17 @@ final class GroupFollower {
    */
   private void addGroup() throws ExecutionException, InterruptedException, SQLException {
     Position head = consumer.readHead(group, HEAD_TIMEOUT).get();
-    Position start = Position.createStart(group);
+    Position start = findStart(consumer, head);
+    store.addGroup(start, head, /* skipsCommands= */ true);
+    System.err.println(
+        "group=%d is new to the database: it saves the effects after sequence=%d, and runs the commands after sequence=%d"
+            .formatted(group, start.getSequence(), head.getSequence()));
+  }
+
+  /** Returns the start of the group, or {@code head} if its first block is pruned. */
+  static Position findStart(EffectConsumer consumer, Position head)
+      throws ExecutionException, InterruptedException {
+    Position start = Position.createStart(head.getGroup());
     Subscription probe = consumer.subscribeForReplay(start, head, delivery -> {});
     try {
       probe.getStartConfirmation().get();
@@ -95,10 +105,7 @@ final class GroupFollower {
     }
     probe.cancel();
     probe.getTermination().exceptionally(pruned -> null).get();
-    store.addGroup(start, head, /* skipsCommands= */ true);
-    System.err.println(
-        "group=%d is new to the database: it saves the effects after sequence=%d, and runs the commands after sequence=%d"
-            .formatted(group, start.getSequence(), head.getSequence()));
+    return start;
   }
 
   /**

@@ -17,7 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -65,13 +66,9 @@ public final class SqliteConsumer {
               .runUntilFailure(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         }
       } else {
-        List<Position> heads =
-            consumer.listGroups().stream()
-                .map(group -> consumer.readHead(group, GroupFollower.HEAD_TIMEOUT).join())
-                .toList();
         EffectStore.createDatabase(
             database,
-            heads,
+            findStarts(consumer, action.equals("init execute-commands")),
             action.equals("init skip-commands"),
             action.startsWith("init share-commands")
                 ? OptionalInt.of(Integer.parseInt(arguments[5]))
@@ -82,6 +79,29 @@ public final class SqliteConsumer {
           "sqlite-consumer: " + Objects.requireNonNullElse(failure.getCause(), failure));
       System.exit(1);
     }
+  }
+
+  /** Returns the start of each group by its head. */
+  private static Map<Position, Position> findStarts(EffectConsumer consumer, boolean needsAllBlocks)
+      throws ExecutionException, InterruptedException {
+    Map<Position, Position> startsByHead = new LinkedHashMap<>();
+    for (int group : consumer.listGroups()) {
+      Position head = consumer.readHead(group, GroupFollower.HEAD_TIMEOUT).get();
+      Position start = GroupFollower.findStart(consumer, head);
+      if (start.getSequence() > 0 && needsAllBlocks) {
+        throw new IllegalStateException(
+            "group="
+                + group
+                + " has pruned blocks, so their commands cannot run; use init skip-commands");
+      }
+      if (start.getSequence() > 0) {
+        System.err.printf(
+            "group=%d has pruned blocks, so the database gets only the effects after sequence=%d%n",
+            group, start.getSequence());
+      }
+      startsByHead.put(head, start);
+    }
+    return startsByHead;
   }
 
   private void runUntilFailure(Path directory, int consumerIndex)

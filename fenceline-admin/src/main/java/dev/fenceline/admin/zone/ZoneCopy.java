@@ -123,6 +123,12 @@ final class ZoneCopy {
   }
 
   private @Nullable String findObstacle(long sourceSequence, long targetSequence) {
+    // The members can have changed since the move began.
+    String missing =
+        ZoneMovePreflight.findMissingConsumer(access.getConfig(), move.source(), move.target());
+    if (missing != null) {
+      return "waiting for a change of members: " + missing;
+    }
     String delivery = findUnfinishedDelivery(sourceSequence);
     if (delivery != null) {
       return delivery;

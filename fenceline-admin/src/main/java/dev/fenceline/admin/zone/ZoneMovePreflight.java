@@ -80,25 +80,32 @@ public final class ZoneMovePreflight {
 
   /** Throws unless whatever consumes the source's stream also consumes the target's. */
   public static void checkConsumers(ClusterConfig config, ZoneMoveStartOrBuilder start) {
+    String obstacle = findMissingConsumer(config, start.getSource(), start.getTarget());
+    if (obstacle != null) {
+      throw new ConfigException(obstacle);
+    }
+  }
+
+  /** Describes a consumer that the source has and the target lacks. */
+  static @Nullable String findMissingConsumer(ClusterConfig config, int source, int target) {
     Predicate<Integer> hasShard =
         group ->
             config.listLedgerShards().stream()
                 .anyMatch(shard -> config.getMember(shard).consumedGroups().contains(group));
-    if (hasShard.test(start.getSource()) && !hasShard.test(start.getTarget())) {
-      throw new ConfigException(
-          "group=%d has no ledger shard, so the zone's commands would not run; give it one first"
-              .formatted(start.getTarget()));
+    if (hasShard.test(source) && !hasShard.test(target)) {
+      return "group=%d has no ledger shard, so the zone's commands would not run; give it one first"
+          .formatted(target);
     }
     for (Principal consumer : config.getPrincipals(Principal.Role.CONSUMER)) {
       ClusterConfig.Member member = config.getMember(consumer);
       if (member.port() == 0
-          && member.consumedGroups().contains(start.getSource())
-          && !member.consumedGroups().contains(start.getTarget())) {
-        throw new ConfigException(
-            "%s consumes group=%d but not group=%d, so it would miss the zone's effects; add that group with `fenceline member edit %1$s`"
-                .formatted(consumer, start.getSource(), start.getTarget()));
+          && member.consumedGroups().contains(source)
+          && !member.consumedGroups().contains(target)) {
+        return "%s consumes group=%d but not group=%d, so it would miss the zone's effects; add that group with `fenceline member edit %1$s`"
+            .formatted(consumer, source, target);
       }
     }
+    return null;
   }
 
   /**

@@ -168,7 +168,8 @@ public final class CommandReports {
     if (awaitsBound || sequence > consumers.findPassedSequence()) {
       return Optional.of(CommandState.COMMAND_PENDING);
     }
-    return consumers.isSkipped(sequence)
+    // A row is a claim whose executor has passed it, as after a restart with a narrower filter.
+    return consumers.isSkipped(sequence) || findRow(command) != null
         ? Optional.of(CommandState.COMMAND_UNKNOWN)
         : Optional.empty();
   }
