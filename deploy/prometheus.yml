@@ -10,6 +10,8 @@ scrape_configs:
   - job_name: fenceline-members
     file_sd_configs: [{files: [fenceline-targets.json]}]
     relabel_configs: [{source_labels: [job], regex: fenceline-gateway, action: drop}]
+    # The token in each host's FENCELINE_METRICS_TOKEN_FILE.
+    authorization: {credentials_file: fenceline-members.token}
 
   - job_name: fenceline-gateways
     file_sd_configs: [{files: [fenceline-targets.json]}]

@@ -7,4 +7,6 @@
 | 500 new TLS connections delayed a commit by 1.6 s. | Handshakes ran on the thread of the commits. | A loop of its own runs them, and then passes the connection on. An executor for the delegated tasks would have left the records and the engine's creation on that thread. | `HttpServerTest.completesAHandshakeWhileTheRequestThreadIsBusy` |
 | 3,000 watches from `now` doubled the time of commits while a group was down. | Each polled that group. | A group has one barrier at a time, and later callers share the next. | `MembershipBarrierTest` |
 | 300 command waits delayed a commit by 15 s. | Each polled up to 100 times a second, also after its client had gone. | All waits share 100 polls a second, and end with their caller. | `CommandWaitsTest` |
+| A body of 2 MiB of `{},` allocated 98 MB on the thread of the commits. The new fuzzer found it. | Only its bytes were limited. | A body has at most 200,000 tokens. | `ParserFuzzTest` |
+| Readers that stalled on over 1 GiB made every large body get 429 for 50 s. | The budgets had no share for each token. | The token that holds the most loses a transfer. | `HttpServerTest.takesSpaceFromTheTokenThatHoldsTheMost` |
 | An overloaded gateway refused the abort of its own launch. | The route used `client.abort`, which is admitted like a new decision. | It aborts through the launch. | `DecisionRoutesTest.abortsALaunchWithoutAnotherAdmission` |

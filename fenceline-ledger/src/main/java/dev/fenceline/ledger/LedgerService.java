@@ -1,6 +1,7 @@
 package dev.fenceline.ledger;
 
 import dev.fenceline.ledger.LedgerMetrics.GroupSample;
+import dev.fenceline.monitoring.MetricsAccess;
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -58,6 +59,7 @@ public final class LedgerService implements Closeable {
         service.metricsServer =
             MonitoringServer.start(
                 NettyNode.getListenAddress(member.host(), member.metricsPort()),
+                MetricsAccess.readEnvironment(),
                 service::readSamples,
                 new LedgerMetrics(directory.getConfig().clusterId()));
       }

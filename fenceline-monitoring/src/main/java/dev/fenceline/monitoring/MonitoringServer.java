@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class MonitoringServer<S> implements AutoCloseable {
   private static final long STATUS_TIMEOUT_SECONDS = 5;
   private static final int MAX_QUEUED_SCRAPES = 512;
+  private static final String TOKEN_HINT =
+      "another host must send the token of this process's " + MetricsAccess.TOKEN_FILE_VARIABLE;
 
   /** {@code /-/healthy} is the name that Prometheus's own servers give to {@code /livez}. */
   private static final Set<String> PROBE_PATHS = Set.of("/livez", "/-/healthy", "/readyz");
@@ -42,6 +44,7 @@ public final class MonitoringServer<S> implements AutoCloseable {
   private final Supplier<CompletableFuture<S>> statusSource;
   private final Reporter<S> reporter;
   private final HttpServer http;
+  private final MetricsAccess access;
 
   /** A reporter may block on a disk, which on a virtual thread would hold a shared carrier. */
   private final ExecutorService collector =
@@ -54,14 +57,21 @@ public final class MonitoringServer<S> implements AutoCloseable {
           Thread.ofPlatform().name("metrics").daemon().factory());
 
   private MonitoringServer(
-      HttpServer http, Supplier<CompletableFuture<S>> statusSource, Reporter<S> reporter) {
+      HttpServer http,
+      MetricsAccess access,
+      Supplier<CompletableFuture<S>> statusSource,
+      Reporter<S> reporter) {
     this.http = http;
+    this.access = access;
     this.statusSource = statusSource;
     this.reporter = reporter;
   }
 
   public static <S> MonitoringServer<S> start(
-      InetSocketAddress address, Supplier<CompletableFuture<S>> statusSource, Reporter<S> reporter)
+      InetSocketAddress address,
+      MetricsAccess access,
+      Supplier<CompletableFuture<S>> statusSource,
+      Reporter<S> reporter)
       throws IOException {
     HttpServer http;
     try {
@@ -70,11 +80,21 @@ public final class MonitoringServer<S> implements AutoCloseable {
       throw new IOException(
           "cannot serve metrics on " + address + ": " + exception.getMessage(), exception);
     }
-    var server = new MonitoringServer<>(http, statusSource, reporter);
+    var server = new MonitoringServer<>(http, access, statusSource, reporter);
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register((MultiCollector) server::collectMetrics);
     http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    http.createContext("/metrics", new MetricsHandler(registry));
+    var metrics = new MetricsHandler(registry);
+    http.createContext(
+        "/metrics",
+        exchange -> {
+          if (access.isAuthorized(exchange)) {
+            metrics.handle(exchange);
+          } else {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+            sendText(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, TOKEN_HINT);
+          }
+        });
     http.createContext("/", server::answerProbe);
     http.start();
     return server;
@@ -119,7 +139,10 @@ public final class MonitoringServer<S> implements AutoCloseable {
     if (cause == null) {
       sendText(exchange, HttpURLConnection.HTTP_OK, "ok");
     } else {
-      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, cause);
+      sendText(
+          exchange,
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          access.isAuthorized(exchange) ? cause : "for the cause, " + TOKEN_HINT);
     }
   }
 

@@ -118,6 +118,11 @@ public enum ProtocolVersion {
     return isAtLeast(V5);
   }
 
+  /** Whether a grant names the position at which a stream starts a group that has pruned. */
+  public boolean hasGrantPositions() {
+    return isAtLeast(V5);
+  }
+
   /** Whether an outage change names the state that its sender has seen. */
   public boolean fencesOutageChanges() {
     return isAtLeast(V5);

@@ -1,6 +1,7 @@
 package dev.fenceline.cli.cluster;
 
 import dev.fenceline.admin.audit.ReplicaProbe;
+import dev.fenceline.monitoring.MetricsAccess;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
@@ -178,10 +179,12 @@ final class RebuildMonitor implements AutoCloseable {
   private String readShardCause(ClusterConfig.Member shard) throws InterruptedException {
     try {
       var uri = new URI("http", null, shard.host(), shard.metricsPort(), "/readyz", null, null);
+      HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(REPLY_TIMEOUT);
+      MetricsAccess.readEnvironment()
+          .authorization()
+          .ifPresent(value -> request.header("Authorization", value));
       HttpResponse<String> response =
-          http.send(
-              HttpRequest.newBuilder(uri).timeout(REPLY_TIMEOUT).build(),
-              HttpResponse.BodyHandlers.ofString());
+          http.send(request.build(), HttpResponse.BodyHandlers.ofString());
       return response.statusCode() == 200 ? "" : "not ready: " + response.body().strip();
     } catch (IOException | URISyntaxException _) {
       return "/readyz on metrics_port=%d does not answer".formatted(shard.metricsPort());

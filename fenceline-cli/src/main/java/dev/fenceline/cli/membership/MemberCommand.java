@@ -99,8 +99,10 @@ public final class MemberCommand {
       checkSingleShard(config, edited);
       // An unchanged entry is published too: the file may have an edit that no group has applied.
       session.publishChange(
-          shardHold.applyTo(
-              config, MembershipChanges.createMemberChange(config, getMember(), edited)),
+          GrantPositions.addPositions(
+              session,
+              shardHold.applyTo(
+                  config, MembershipChanges.createMemberChange(config, getMember(), edited))),
           null);
     }
   }

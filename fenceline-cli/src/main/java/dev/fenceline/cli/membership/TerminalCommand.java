@@ -75,7 +75,7 @@ public final class TerminalCommand {
           "an effect stream needs every terminal of its group, so this would end those of the coordinators "
               + affected
               + "; add them to --grant, choose other --groups, or pass --end-streams");
-      session.publishChange(change, null);
+      session.publishChange(GrantPositions.addPositions(session, change), null);
     }
 
     private static List<Integer> listAffectedReaders(ClusterConfig before, ClusterConfig after) {

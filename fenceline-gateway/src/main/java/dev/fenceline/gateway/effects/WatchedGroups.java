@@ -8,9 +8,11 @@ import dev.fenceline.gateway.http.Problem;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.MembershipChange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -235,12 +237,48 @@ final class WatchedGroups implements GroupSelection {
       starts.putIfAbsent(move.target(), MovedZoneStreams.getTargetStart(config, move));
     }
     for (int group : listOriginalGroups()) {
-      starts.remove(group);
+      Position moveStart = starts.remove(group);
       if (group >= config.getOriginalGroupCount()) {
-        starts.put(group, Position.createStart(group));
+        Position grantStart = findGrantStart(group);
+        starts.put(
+            group, moveStart != null && grantStart.isAfter(moveStart) ? moveStart : grantStart);
       }
     }
     return starts;
+  }
+
+  /**
+   * Returns the position in the first change that has granted a selected terminal in an added
+   * group.
+   */
+  private Position findGrantStart(int group) {
+    ShardMap original = config.getShardMap().truncateTo(0);
+    return config.log().listChangesAfter(0).stream()
+        .map(MembershipLog::parseChange)
+        .filter(
+            change ->
+                listGrantedTerminals(change).stream()
+                    .anyMatch(
+                        name -> isSelected(name) && original.listGroups(name).contains(group)))
+        .limit(1)
+        .flatMap(change -> change.getGrantPositionsList().stream())
+        .map(Position::parseText)
+        .filter(position -> position.getGroup() == group)
+        .findFirst()
+        .orElse(Position.createStart(group));
+  }
+
+  private List<String> listGrantedTerminals(MembershipChange change) {
+    if (change.hasMember() && change.getMember().getPrincipal() == coordinator.encode()) {
+      return change.getMember().getEntry().getTerminalsList();
+    }
+    return change.getTerminal().getCoordinatorsList().contains(coordinator.index())
+        ? List.of(change.getTerminal().getName())
+        : List.of();
+  }
+
+  private boolean isSelected(String terminal) {
+    return terminal.startsWith(prefix) || prefix.startsWith(terminal + "/");
   }
 
   private List<ZoneMove> listMoves(ClusterConfig known) {
@@ -287,10 +325,7 @@ final class WatchedGroups implements GroupSelection {
   /** Returns the first groups of the names with {@code prefix} in the granted terminals. */
   private List<Integer> listOriginalGroups() {
     ShardMap original = config.getShardMap().truncateTo(0);
-    List<String> terminals =
-        config.terminals().keySet().stream()
-            .filter(name -> name.startsWith(prefix) || prefix.startsWith(name + "/"))
-            .toList();
+    List<String> terminals = config.terminals().keySet().stream().filter(this::isSelected).toList();
     if (terminals.isEmpty()) {
       throw new UnknownTerminalException("no terminal matches prefix " + Names.quote(prefix));
     }

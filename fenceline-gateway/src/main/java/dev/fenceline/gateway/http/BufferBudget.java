@@ -1,9 +1,12 @@
 package dev.fenceline.gateway.http;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Bounds the request and response bodies that all connections hold. A small body is not counted, so
@@ -39,11 +42,14 @@ final class BufferBudget {
   final class Reservation {
     private int byteCount;
 
+    /** The name of the request's token, or empty without one. */
+    String owner = "";
+
     /** Changes the size of the body. Returns false, with no change, if it does not fit. */
     boolean tryResize(int bodyBytes) {
       int newByteCount = Math.max(0, bodyBytes - UNCOUNTED_BODY_BYTES);
       while (countedBytes - byteCount + newByteCount > maxBytes) {
-        if (!cancelStalledTransfer(this)) {
+        if (!cancelStalledTransfer(this) && !cancelTransferBeyondShare(this, newByteCount)) {
           return false;
         }
       }
@@ -89,6 +95,29 @@ final class BufferBudget {
     }
     oldest.cancelTransfer().run();
     return true;
+  }
+
+  /**
+   * Takes from the token with the most bytes in transfers, if it has more than the requester's
+   * would.
+   */
+  private boolean cancelTransferBeyondShare(Reservation requester, int newByteCount) {
+    Map<String, Long> bytesByOwner =
+        transfers.keySet().stream()
+            .filter(each -> !each.equals(requester))
+            .collect(
+                Collectors.groupingBy(
+                    each -> each.owner, Collectors.summingLong(each -> each.byteCount)));
+    long requesterBytes = bytesByOwner.getOrDefault(requester.owner, 0L) + newByteCount;
+    Optional<Reservation> victim =
+        transfers.keySet().stream()
+            .filter(
+                each ->
+                    each.byteCount > 0
+                        && bytesByOwner.getOrDefault(each.owner, 0L) > requesterBytes)
+            .max(Comparator.comparing(each -> bytesByOwner.getOrDefault(each.owner, 0L)));
+    victim.map(transfers::get).ifPresent(progress -> progress.cancelTransfer().run());
+    return victim.isPresent();
   }
 
   Reservation createReservation() {

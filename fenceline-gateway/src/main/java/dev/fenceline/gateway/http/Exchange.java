@@ -132,6 +132,8 @@ final class Exchange {
 
   private void readHead(HttpRequest head) {
     Router.Call call = router.routeRequest(new Request(head));
+    reservation.owner = call.request().tokenName;
+    fileReservation.owner = call.request().tokenName;
     if (!call.needsBody()) {
       runHandler(call);
       return;

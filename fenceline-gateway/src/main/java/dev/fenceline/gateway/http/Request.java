@@ -29,6 +29,9 @@ public final class Request {
   private final HttpHeaders headers;
   private byte[] body = {};
 
+  /** Empty until the router has found the token. */
+  String tokenName = "";
+
   /** Completes once the request has timed out, or its client has gone. */
   private final CompletableFuture<Problem> cancellation = new CompletableFuture<>();
 
@@ -124,7 +127,7 @@ public final class Request {
   }
 
   public JsonFields parseBody() {
-    return new JsonFields(Json.parseValue(body));
+    return new JsonFields(Json.parseRequest(body));
   }
 
   /** Returns the query as a JSON object, with numbers for the integers in {@code numericNames}. */

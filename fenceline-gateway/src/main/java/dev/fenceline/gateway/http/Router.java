@@ -196,6 +196,7 @@ public final class Router {
       return new Call(call.request(), call.routeLabel(), _ -> refuseToken(), false);
     }
     tokenRequests.labelValues(token.name()).inc();
+    call.request().tokenName = token.name();
     return token.access().compareTo(requiredAccess) >= 0
         ? call
         : new Call(

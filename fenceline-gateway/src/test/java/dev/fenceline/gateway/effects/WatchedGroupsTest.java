@@ -41,7 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that lacks a membership change. T01 has the groups 0 and 1, and T02 2 and 3. */
 final class WatchedGroupsTest {
@@ -351,22 +350,19 @@ final class WatchedGroupsTest {
   }
 
   @Test
-  void endsTheStreamOfASnapshotWhosePrefixGainsAnotherGroup() throws IOException {
+  void continuesTheStreamOfASnapshotWhosePrefixGainsAnotherGroup() throws IOException {
     createCluster("T01", "T02");
     WatchedGroups groups = selectGroups("T01");
     groups.parseCursor("0:1,1:1@5");
     var terminal = TerminalAddition.newBuilder().setName("T01b").addGroups(2).addCoordinators(0);
     applyChange(MembershipChange.newBuilder().setTerminal(terminal));
 
-    assertThatIllegalArgumentException()
-        .isThrownBy(groups::pollNewGroups)
-        .withMessageContaining("also selects the groups [2]");
+    assertThat(groups.pollNewGroups()).isEmpty();
+    assertThat(resolveCursor("T01", "0:9,1:9@5").join().groups()).containsExactly(0, 1);
+    assertMissingGroups("T01", "0:9@5", "[1]");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A grant names no position, and the group's first block may be pruned",
-      withExceptions = AssertionError.class)
   void startsAGroupOfALaterGrantAfterItsFirstBlock() throws IOException {
     createCluster("T01");
     Map<Principal, ClusterConfig.Member> replicas = new HashMap<>();
@@ -389,9 +385,18 @@ final class WatchedGroupsTest {
     groups.parseCursor("start");
     ClusterConfig.Member granted =
         config.getMember(COORDINATOR).withAccess(Set.of("T01", "T03"), List.of());
-    applyChange(MembershipChanges.createMemberChange(config, COORDINATOR, granted));
+    applyChange(
+        MembershipChanges.createMemberChange(config, COORDINATOR, granted)
+            .addGrantPositions("4:70"));
+    applyChange(
+        MembershipChange.newBuilder()
+            .setTerminal(
+                TerminalAddition.newBuilder().setName("T04").addGroups(4).addCoordinators(0))
+            .addGrantPositions("4:90"));
 
-    assertThat(groups.pollNewGroups().getFirst()).isNotEqualTo(Position.createStart(4));
+    assertThat(groups.pollNewGroups()).containsExactly(Position.parseText("4:70"));
+    assertThat(selectGroups("").parseCursor("0:1,1:1").positions())
+        .contains(Position.parseText("4:70"));
   }
 
   private void assertMissingGroups(String prefix, String cursor, String expectedGroups) {

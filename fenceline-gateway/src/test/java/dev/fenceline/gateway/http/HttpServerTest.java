@@ -82,6 +82,8 @@ class HttpServerTest {
             () -> Tokens.ofDefault("token"), () -> unreachableGroupCount, new PrometheusRegistry());
     router.addPublicRoute("/livez", _ -> createResponse("alive".getBytes(US_ASCII)));
     router.addPublicRoute("/large", _ -> createResponse(new byte[BufferBudget.MAX_BYTES * 2 / 5]));
+    router.addRoute(
+        "GET", "/private-large", _ -> createResponse(new byte[BufferBudget.MAX_BYTES * 2 / 5]));
     router.addPublicRoute("/pending", _ -> pendingResponse);
     router.addPublicRoute("/tracked", request -> request.trackCall(pendingResponse));
     router.addPublicRoute(
@@ -249,6 +251,18 @@ class HttpServerTest {
     String requests = createChunkedRequest(3 << 20).repeat(20);
 
     assertThat(readToEnd(sendText(requests + LAST_REQUEST)).split("HTTP/1.1 200", -1)).hasSize(22);
+  }
+
+  @Test
+  void takesSpaceFromTheTokenThatHoldsTheMost() throws IOException {
+    // The requests without a token have one share.
+    for (int count = 0; count < 2; count++) {
+      assertThat(readHead(sendText("GET /large HTTP/1.1\r\n\r\n"))).startsWith("HTTP/1.1 200");
+    }
+    String request = "GET /private-large HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n";
+
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 200");
+    assertThat(readHead(sendText(request))).startsWith("HTTP/1.1 429");
   }
 
   @Test

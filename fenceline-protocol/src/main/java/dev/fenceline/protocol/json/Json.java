@@ -3,6 +3,7 @@ package dev.fenceline.protocol.json;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,12 +32,10 @@ public final class Json {
    * It finds a duplicate key in the tree, which saves the parser a set of names for each object.
    */
   private static final ObjectMapper TREE_MAPPER =
-      JsonMapper.builder(new TextSharingFactory())
-          .nodeFactory(new CompactNodeFactory())
-          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .build();
+      createTreeMapper(StreamReadConstraints.DEFAULT_MAX_TOKEN_COUNT);
+
+  /** The largest legal request has under 100,000 tokens, and each takes up to 70 bytes of heap. */
+  private static final ObjectMapper REQUEST_MAPPER = createTreeMapper(200_000);
 
   private static final ObjectWriter EXACT_WRITER =
       new JsonMapper(
@@ -65,6 +64,18 @@ public final class Json {
 
   private Json() {}
 
+  private static ObjectMapper createTreeMapper(long maxTokenCount) {
+    return JsonMapper.builder(
+            new TextSharingFactory()
+                .setStreamReadConstraints(
+                    StreamReadConstraints.builder().maxTokenCount(maxTokenCount).build()))
+        .nodeFactory(new CompactNodeFactory())
+        .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+        .build();
+  }
+
   /** Returns {@code value} as one line of UTF-8. */
   public static byte[] formatBytes(JsonNode value) {
     return formatLine(value).getBytes(StandardCharsets.UTF_8);
@@ -80,8 +91,17 @@ public final class Json {
 
   /** Throws {@link IllegalArgumentException} if {@code content} is not one JSON value. */
   public static JsonNode parseValue(byte[] content) {
+    return parseTree(TREE_MAPPER, content);
+  }
+
+  /** Like {@link #parseValue}, with a limit on the tokens, for content from the network. */
+  public static JsonNode parseRequest(byte[] content) {
+    return parseTree(REQUEST_MAPPER, content);
+  }
+
+  private static JsonNode parseTree(ObjectMapper mapper, byte[] content) {
     try {
-      JsonNode value = TREE_MAPPER.readTree(content);
+      JsonNode value = mapper.readTree(content);
       ExactIntegers.mergeExactForms(value);
       return value;
     } catch (JsonProcessingException exception) {

@@ -2,6 +2,7 @@ package dev.fenceline.server.process;
 
 import dev.fenceline.consensus.FallbackCause;
 import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.monitoring.MetricsAccess;
 import dev.fenceline.monitoring.MonitoringServer;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
@@ -172,6 +173,7 @@ public final class HostedReplica {
       resources.push(
           MonitoringServer.start(
               NettyNode.getListenAddress(member.host(), member.metricsPort()),
+              MetricsAccess.readEnvironment(),
               running::requestSample,
               metrics));
     }

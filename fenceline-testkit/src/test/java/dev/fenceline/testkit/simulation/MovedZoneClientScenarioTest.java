@@ -19,12 +19,14 @@ import dev.fenceline.client.ResourceState;
 import dev.fenceline.client.SnapshotPage;
 import dev.fenceline.client.TimeWindow;
 import dev.fenceline.client.delivery.CommandResult;
+import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.EffectConsumer;
 import dev.fenceline.client.delivery.ExecutorOptions;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.client.delivery.SnapshotCursor;
 import dev.fenceline.client.delivery.Watch;
 import dev.fenceline.client.stream.ConsumerEndpoint;
+import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.batch.Batches;
@@ -377,6 +379,38 @@ final class MovedZoneClientScenarioTest {
         "the watch has both versions, or has ended",
         () -> versions.size() >= 2 || watch.getTermination().isDone());
     assertThat(versions).containsExactly(1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A snapshot has no position in the target of another zone's move",
+      withExceptions = DeliveryException.class)
+  void watchesWithoutAPrefixWhileAnotherZonesMoveStaysOpenPastTheRetention() {
+    startCluster(ClusterPlan.createDefault(2).withSetting(Setting.RETENTION_SECONDS, 20), 0);
+    startMove();
+    for (int index = 0; index < 30; index++) {
+      commitCurrentLine(ClusterPlan.getZone(1), "filler-" + index);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    String otherZone =
+        IntStream.range(0, 100)
+            .mapToObj(index -> Names.getTerminal(ZONE) + "/other-" + index)
+            .filter(zone -> cluster.getConfig().getGroup(zone) == 0)
+            .findFirst()
+            .orElseThrow();
+    SnapshotCursor cursor =
+        scenario
+            .awaitResult(getClient(0).openReadSnapshot(ResourceSelection.ofPrefix(otherZone + "/")))
+            .getCursor();
+
+    Watch watch = startReader().watchEffects(cursor, "", (_, _) -> {});
+    cluster.runFor(Duration.ofSeconds(10));
+
+    if (watch.getTermination().isDone()) {
+      var failure = (DeliveryException) watch.getTermination().exceptionNow();
+      assertThat(failure.getCode()).isEqualTo(DeliveryException.Code.POSITION_PRUNED);
+      throw failure;
+    }
   }
 
   @Test
