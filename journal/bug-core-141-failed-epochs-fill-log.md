@@ -13,5 +13,8 @@ The first fix also counted the clock of a replica that cannot vote, so 2 skewed 
 
 **Cost.** One more block after such a leader change.
 
-**Limit.** That rate is about 7 MB for each day of the stall. A liar that claims to vote and does not can still cause the old rate.
-`ClockSkewLiarScenarioTest.proposesNoRequestsWhileTheFaultyReplicaClaimsToVote` shows that, and is expected to fail.
+**Limit.** That rate is about 7 MB for each day of the stall. 
+
+**A liar that claims to vote** kept the old rate. A leader now also proposes an empty first block after 3 epochs without a certified block, whatever its peers claim. The timeout backoff has started by then and outlasts a commit, so large blocks keep their timeouts.
+That rule alone failed `ClockSkewScenarioTest`, which measures earlier, so both stay. Counting epochs without a commit failed `BlockLimitTests`, whose blocks are certified and so not proposed again.
+`ClockSkewLiarScenarioTest.proposesNoRequestsWhileTheFaultyReplicaClaimsToVote` failed before.

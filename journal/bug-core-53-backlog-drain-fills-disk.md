@@ -38,7 +38,17 @@ A process with only the store wrote 4 KiB values to a tmpfs, with a minimum of 1
 
 **Cost.** Garbage is collected more slowly on a disk with little room. No value is copied while one file's live values exceed half of the available space, which takes less than about 512 MiB. Files without live values are still deleted.
 
-**Still open.** Nothing bounds the tables that a compaction rewrites: `RocksStateStoreTest.compactsTablesWithinTheMinimumFreeSpace` is expected to fail. From the options, those are usually 12 tables of level 0, of up to 48 MiB each, and the next level.
-Postponing that compaction was rejected on paper, since RocksDB stops all writes at 48 tables, settlements included.
+## Tables
+
+Nothing bounded the tables that a compaction rewrites: usually 12 of level 0, of up to 48 MiB each, and the next level. Postponing it was first rejected, since RocksDB stops all writes at 48 tables.
+That was a wrong guess. It stalls no write while automatic compactions are disabled.
+
+**Fix.** `CompactionSpace` computes the input of the largest compaction from the tables' metadata, before each flush. Beyond half of `min_free_disk_bytes` it counts against admission, and above the free space the family's compactions are disabled.
+A database opens with them disabled. The outbox's last level is left out: only the tombstones of pruning overlap it, and counting it would postpone the compaction that frees the space.
+RocksDB's own `max_allowed_space_usage` was rejected on paper, because it also fails flushes.
+
+**Tests.** `RocksStateStoreTest.postponesACompactionUntilItsTablesFitOnTheDisk` and `isNearlyFullBeforeItsNextCompactionLacksSpace`. They replace `compactsTablesWithinTheMinimumFreeSpace`, which had 1 GiB free and required a compaction of 11 MiB to finish with an output of 4 MiB.
+
+**Cost.** `DISK_FULL` can start up to about 1 GiB earlier. While compactions are postponed, reads slow down and pruning frees nothing.
 
 The scripts of the runs on processes, for this bug and for [review/250](bug-review-250-snapshot-download-fills-disk.md), are lost, so they were not rerun on the final code.

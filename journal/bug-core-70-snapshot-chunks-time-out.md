@@ -46,6 +46,10 @@ The minimum stays at 0.5 Mbit/s while the source has `min_free_disk_bytes` more 
 `SlowLinkTest.keepsAPinFor512MiBAt1Mbit` failed before. A simulated download of 367 MB at 1 Mbit/s, run once each way, finished only with the fix. No process was run, since the old deadline is over 36 minutes away.
 The cost is that a liar can hold up to half of a source's free space for longer.
 
-**Open: large snapshots of a busy group.** The log's index has an entry on the heap for each retained block, an estimated 260 bytes, so free disk space alone is no sound bound.
-A transfer that outlasts both the earlier deadline and 100,000 blocks still loses its pins: for 512 MiB at 1 Mbit/s, from 24 blocks a second. `SlowLinkTest.keepsAPinFor512MiBAt1MbitInABusyGroup` is expected to fail. A fix needs that index on disk.
-The test from before this fix modelled neither space nor blocks. Its case, a pin that is not extended, is expected to fail for each cause: also in `keepsAPinFor512MiBAt1MbitWithoutAmpleSpace` and `keepsAPinFor512MiBAt1MbitInABusyGroupWithoutAmpleSpace`.
+**Large snapshots of a busy group.** The log's index has an entry on the heap for each retained block, an estimated 260 bytes, so free disk space alone is no sound bound.
+A transfer that outlasted both the earlier deadline and 100,000 blocks lost its pins: for 512 MiB at 1 Mbit/s, from 24 blocks a second. The first guess was that the index must move to the disk.
+But the recipient does not need those blocks, since it can fetch the changes after its checkpoint. Such a pin now releases its blocks and keeps its view.
+`SlowLinkTest.keepsAPinFor512MiBAt1MbitInABusyGroup` now asks for the view, and `holdsAtMost100000BlocksForAnExtendedPin` keeps the bound.
+
+**Open: sources without space.** A view keeps pruned and overwritten rows on the disk, so a source that is short of space must end it, or a liar could fill that disk. `keepsAPinFor512MiBAt1MbitWithoutAmpleSpace` and `keepsAPinFor512MiBAt1MbitInABusyGroupWithoutAmpleSpace` are expected to fail.
+A download that continued at a newer checkpoint, and then fetched the changes since its first, would need no long pin. It was not built: its rows would be of mixed ages until then.

@@ -52,10 +52,10 @@ commit. So plain retries stored results until the writes would fail and the repl
 (`DiskReserve`) of the last quarter of `min_free_disk_bytes`. At first they began at the setting itself, which was [too early](bug-api-40-low-disk-fails-lookups-again.md). Test: `DiskReserveScenarioTest`.
 Past its share, a coordinator's lookups are [answered from stored blocks](bug-api-40-low-disk-fails-lookups-again.md).
 
-## What stays open
+## What stayed open
 
 One coordinator can fill the disk above the reserve, and every coordinator's commits are then refused. Not ordering refused requests would
 gain nothing, since valid aborts fill it faster, and they must be kept for the retention. No rule can decide this from the requests. If that
 coordinator is the only one, on a disk that is sized for its load, all must be accepted. If a second one starts later, the same requests
 should have been refused. Only a quota that the operator sets tells the two apart, and that is a new feature.
-`DiskReserveScenarioTest.commitsAfterAnotherCoordinatorHasOfferedADiskOfDecisions` is expected to fail.
+That was wrong: see [the disk quota](disk-quota.md).

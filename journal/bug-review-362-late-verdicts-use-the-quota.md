@@ -11,5 +11,5 @@ Enough of them gave `QUOTA_EXCEEDED`. The order stayed right, and nothing was lo
 
 **Cost.** A checkpoint reads twice, and rewrites, up to 16,384 more entries. Its time was not measured.
 
-**Still open.** A commit that would move more entries stays in memory. If they belong to several resources, it also uses up each checkpoint's limit, so later ones stay too.
-`reservesBeyondTheQuotaAfterLateVerdictsBeyondTheReorderLimit` is expected to fail. Entries that are keyed by timestamp would need no limit, but they need a new row format and a scan of unstored rows.
+**Beyond that limit** a commit still stayed in memory. Under rules version 5 nothing is sorted: late commits form a binary heap in the same key space, at negative indexes, and the first commit is the lower of two heads.
+Entries that are keyed by timestamp were rejected on paper, since each removal would scan the unstored rows. `reservesBeyondTheQuotaAfterLateVerdictsBeyondTheReorderLimit` failed before, and `appliesShuffledLateVerdictsInTimestampOrder` checks the heap.

@@ -21,6 +21,9 @@ final class Proposer {
   private static final int HEARTBEAT_TICKS = 2;
   private static final int MAX_UNCOMMITTED_BLOCKS = 8;
 
+  /** The failed epochs that start a timeout backoff, which an empty block's commit does not end. */
+  private static final int MAX_FULL_FIRST_BLOCKS = Quorums.WEAK_QUORUM;
+
   /** After a block of this size the next one does not wait for its prepare certificate. */
   private static final int PIPELINED_BLOCK_BYTES = 32 << 10;
 
@@ -193,10 +196,17 @@ final class Proposer {
     if (justification.size() == Quorums.QUORUM && !isStopped) {
       // Each failed epoch's block stays in every log until the group commits again.
       sendRound(
-          context.lacksQuorumOfClocks()
+          context.lacksQuorumOfClocks() || haveRecentFirstBlocksFailed()
               ? context.requests.createEmptyContent()
               : context.requests.createContent(context.getEpoch()));
     }
+  }
+
+  /** A certified block is carried over, so its requests are not proposed again. */
+  private boolean haveRecentFirstBlocksFailed() {
+    long epochsSinceCertificate = context.getEpoch() - context.chain.getHighest().rank.epoch();
+    return Math.min(context.countUncommittedEpochs(), epochsSinceCertificate)
+        > MAX_FULL_FIRST_BLOCKS;
   }
 
   private long getBlockDelayNanos(long nowNanos) {

@@ -54,6 +54,7 @@ final class Timeouts {
   private long votingRoundTripNanos;
   private long groupRoundTripNanos;
   private long quorumSyncLatencyNanos;
+  private long quorumMaximumNanos;
   private long backoffMaximumNanos;
   private long remainingWarmUpBlockCount = WARM_UP_BLOCK_COUNT;
 
@@ -66,6 +67,8 @@ final class Timeouts {
     baseNanos = config.getSetting(Setting.LEADER_TIMEOUT_MS) * 1_000_000;
     maximumNanos =
         Math.max(baseNanos, config.getSetting(Setting.MAX_LEADER_TIMEOUT_MS) * 1_000_000);
+    quorumMaximumNanos = maximumNanos;
+    backoffMaximumNanos = maximumNanos;
     slowMarginNanos = config.getSetting(Setting.SLOW_LEADER_MARGIN_MS) * 1_000_000;
     // A commit gets 6 rounds, and its proof may wait for one interval of the greatest length.
     pacingNanos =
@@ -135,7 +138,10 @@ final class Timeouts {
     long claimedNanos = selectQuorumValue(votingPeers, peer -> peer.claimedVotingRoundTripNanos);
     groupRoundTripNanos = Math.max(roundTripNanos, Math.max(votingRoundTripNanos, claimedNanos));
     quorumSyncLatencyNanos = selectQuorumValue(votingPeers, Timeouts::getBoundedSyncLatencyNanos);
-    backoffMaximumNanos = computeBackoffMaximumNanos(heardPeers);
+    quorumMaximumNanos =
+        Math.max(
+            maximumNanos, BACKOFF_MAXIMUM_ROUNDS * (quorumSyncLatencyNanos + groupRoundTripNanos));
+    backoffMaximumNanos = Math.max(quorumMaximumNanos, computeBackoffMaximumNanos(heardPeers));
   }
 
   /**
@@ -257,7 +263,7 @@ final class Timeouts {
 
   private long applyBackoff(long timeoutNanos, long failedEpochCount, boolean isFirstBlock) {
     int backoffCount = backoff.getDoublingCount(isFirstBlock, activeNanos);
-    long limitNanos = Math.max(maximumNanos, backoffCount > 0 ? backoffMaximumNanos : 0);
+    long limitNanos = backoffCount > 0 ? backoffMaximumNanos : quorumMaximumNanos;
     int doublingCount =
         Math.clamp(failedEpochCount, backoffCount, TimeoutBackoff.MAX_DOUBLING_COUNT);
     return Math.min(limitNanos, timeoutNanos << doublingCount);

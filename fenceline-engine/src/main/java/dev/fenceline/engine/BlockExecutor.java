@@ -164,6 +164,7 @@ final class BlockExecutor {
           ByteString reply = createReply(request);
           results.setReply(request.resultIndex, reply);
           addOutboundResult(request, reply, results);
+          recordDiskUsage(request, reply);
           if (request.parsed.getKind() == Request.KindCase.COMMIT
               && Results.getKind(reply) == Result.KindCase.VOTE) {
             declaration.addVotedAttempts(Objects.requireNonNull(request.parsed.attempt()).bytes());
@@ -225,6 +226,13 @@ final class BlockExecutor {
               isVote,
               request.parsed.getAgeProof().hasProof(),
               Candidate.getDefaultInstance()));
+    }
+  }
+
+  private void recordDiskUsage(PendingRequest request, ByteString reply) {
+    Principal sender = request.batch.sender();
+    if (sender.role() == Principal.Role.COORDINATOR && state.rules.recordsDiskUsage()) {
+      state.diskUsage.recordRequest(sender.index(), reply.size(), request.parts);
     }
   }
 

@@ -38,7 +38,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits of group 1 behind a reservation whose verdict is missing for seconds. */
 class CommitBacklogTest {
@@ -192,11 +191,36 @@ class CommitBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A checkpoint reorders at most 16,384 entries of the backlog",
-      withExceptions = AssertionError.class)
   void reservesBeyondTheQuotaAfterLateVerdictsBeyondTheReorderLimit() {
     commitWithVerdictsBehindLaterCommits(65);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void appliesShuffledLateVerdictsInTimestampOrder(long seed) {
+    Attempt blocker = reserveEffects(postLine(ACCOUNT, 1));
+    List<TestGroup.Reply> verdicts = new ArrayList<>();
+    for (int count = 0; count < 40; count++) {
+      Attempt late = cluster.createAttempt(postLine(ACCOUNT, 100));
+      verdicts.add(cluster.commitAttempt(late, cluster.reserveAttempt(1, late)));
+      commitLocally(postLine(ACCOUNT, 1));
+    }
+    Collections.shuffle(verdicts, new SplittableRandom(seed));
+    for (TestGroup.Reply verdict : verdicts) {
+      cluster.finalizeVerdict(1, verdict);
+      commitLocally(postLine(ACCOUNT, 1));
+    }
+
+    cluster.cancelAttempt(blocker);
+    do {
+      group.executeBlock(List.of());
+    } while (group.engine.isBacklogDue());
+
+    assertThat(group.readHistory(ACCOUNT, 1, 200).getRecordsList())
+        .extracting(HistoryRecord::getCommitTimestamp)
+        .hasSize(120)
+        .isSorted();
+    assertThat(group.store.countRows(KeySpace.BACKLOG_ENTRY)).isZero();
   }
 
   @Test

@@ -177,6 +177,25 @@ class LeaseRetentionTest {
   }
 
   @Test
+  void keepsThePartOfAFaultyCompensationWhoseVerdictFollowsThePruningOfItsDate() {
+    Attempt booking = cluster.createAttempt(acquireLease(HOME_BERTH, 0, LEASE_END));
+    cluster.commitAttempt(booking);
+    Attempt compensation = createCompensation(booking.getDecision()).clearRetentionDate().build();
+    Reply verdict = cluster.commitAttempt(compensation, cluster.reserveAttempt(1, compensation));
+
+    pruneAt(START_TIME + 3 * RETENTION_SECONDS);
+    cluster.finalizeVerdict(1, verdict);
+    pruneAt(computeRetainedUntil(verdict));
+
+    assertThat(
+            readApplied(participant, compensation.getDecision())
+                .getAppliedEffects()
+                .getAppliedList())
+        .hasSize(1)
+        .isEqualTo(participant.appliedResults);
+  }
+
+  @Test
   void keepsACommitFor400DaysAtMost() {
     Attempt attempt = cluster.createAttempt(acquireLease(HOME_BERTH, 0, Long.MAX_VALUE));
     Reply verdict = cluster.commitAttempt(attempt);

@@ -27,6 +27,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
@@ -158,8 +160,10 @@ class RetentionTest {
         .isEqualTo(ErrorCode.DATE_OUT_OF_RETENTION);
   }
 
-  @Test
-  void pausesPruningAfterForwardJumpUntilOperatorResumes() {
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void pausesPruningAfterForwardJumpUntilOperatorResumes(RulesVersion rules) {
+    home.rules = rules;
     advanceTime(0);
     home.clockSkewMs = HOUR_MS;
     assertThat(cluster.commitEffects(postLine(HOME_ACCOUNT, 1)).getKind())
@@ -172,7 +176,52 @@ class RetentionTest {
     assertThat(home.engine.getPrunedSequence()).isZero();
     resumePruning(Principal.OPERATOR, 2);
     assertThat(home.engine.getPruningPausedAtSequence()).isZero();
+    if (rules == RulesVersion.V5) {
+      home.clockSkewMs = 0;
+      advanceTime(HOUR_MS + 59_000);
+      assertThat(home.engine.getPrunedSequence()).isZero();
+      advanceTime(1_000);
+    }
     assertThat(home.engine.getPrunedSequence()).isEqualTo(1);
+  }
+
+  /** Each of the 2 corrections exceeds the retention. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 200_000})
+  void findsACommitOfClocksThatWereBehindFromTheFirstBlockForOneRetention(long uptimeMs) {
+    advanceTime(0);
+    advanceTime(uptimeMs);
+    DecisionKey.Builder decision = cluster.createDecision().toBuilder();
+    long date = decision.getDate();
+    List<List<Effect>> fee = List.of(List.of(postLine(HOME_ACCOUNT, 1)));
+    assertThat(
+            cluster
+                .commitAttempt(cluster.createAttempt(decision.build(), fee))
+                .getOutcome()
+                .getKind())
+        .isEqualTo(OutcomeKind.COMMITTED);
+
+    for (int count = 0; count < 2; count++) {
+      advanceTime(HOUR_MS);
+      resumePruning(Principal.OPERATOR, home.engine.getPruningPausedAtSequence());
+      advanceTime(25_000);
+      home.acknowledgeBlocks(0);
+    }
+
+    Attempt retry = cluster.createAttempt(decision.setDate(cluster.timeMs / 1000).build(), fee);
+    assertThat(
+            cluster
+                .commitAttempt(retry.toBuilder().setIsDateImplicit(true).build())
+                .result()
+                .getVerdict()
+                .getRelease()
+                .getDecidedDate())
+        .isEqualTo(date);
+    assertThat(home.readHistory(HOME_ACCOUNT, 1, 9).getRecordsList()).hasSize(1);
+    advanceTime(100_000);
+    home.acknowledgeBlocks(0);
+    assertThat(home.store.countRows(KeySpace.NAMED_DECISION)).isZero();
+    assertThat(KeySpace.loadEngineRow(home.store).getRetention().getResumptionsList()).isEmpty();
   }
 
   @Test

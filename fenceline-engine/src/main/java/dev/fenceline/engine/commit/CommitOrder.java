@@ -174,7 +174,8 @@ public final class CommitOrder {
     NavigableMap<Long, ResourceBacklog> applicable = new TreeMap<>();
     backlog.listBacklogs().forEach(candidate -> addIfApplicable(candidate, applicable));
     for (long byteCount = 0; !applicable.isEmpty() && byteCount < BACKLOG_BYTES_PER_BLOCK; ) {
-      Commit commit = backlog.readCommit(applicable.pollFirstEntry().getValue().readCommitKey(0));
+      Commit commit =
+          backlog.readCommit(applicable.pollFirstEntry().getValue().readFirstCommitKey());
       byteCount += ResourceBacklog.computeByteCount(commit);
       for (ResolvedEffect chain : commit.listQueuedChains()) {
         ResourceBacklog queue =
@@ -212,7 +213,7 @@ public final class CommitOrder {
         commit = applyFirstQueued(resource);
       } else {
         ResourceBacklog stored = Objects.requireNonNull(queue.backlog);
-        commit = commit == null ? backlog.readCommit(stored.readCommitKey(0)) : commit;
+        commit = commit == null ? backlog.readCommit(stored.readFirstCommitKey()) : commit;
         applyBacklogChain(stored, commit, commit.findQueuedChain(resource));
       }
       commit.origins = origins;

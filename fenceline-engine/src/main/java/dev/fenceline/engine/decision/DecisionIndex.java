@@ -227,7 +227,7 @@ public final class DecisionIndex {
   public long resolveImplicitDate(
       DecisionKey decision, RowKey decisionId, ExecutionRules searchRules) {
     long date = decision.getDate();
-    long dateFloor = retention.getSearchFloor(rules);
+    long dateFloor = retention.getDateFloor();
     LongArrayList candidates;
     if (rules.retainsCommitsByLeaseEnd()) {
       candidates =

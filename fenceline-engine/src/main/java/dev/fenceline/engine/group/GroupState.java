@@ -15,7 +15,9 @@ import dev.fenceline.engine.export.ZoneExport;
 import dev.fenceline.engine.reservation.Blockers;
 import dev.fenceline.engine.reservation.Reservations;
 import dev.fenceline.engine.resource.Quotas;
+import dev.fenceline.engine.resource.ReservedAttempt;
 import dev.fenceline.engine.resource.ResourceBacklog;
+import dev.fenceline.engine.retention.DiskUsage;
 import dev.fenceline.engine.retention.Retention;
 import dev.fenceline.engine.rules.ExecutionRules;
 import dev.fenceline.engine.rules.GroupClock;
@@ -39,6 +41,7 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
@@ -71,6 +74,7 @@ public final class GroupState {
 
   public final GroupClock clock;
   public final Retention retention;
+  public final DiskUsage diskUsage;
   public final ZoneMoveRows zoneMoves;
   public final ZoneOwnership ownership;
   public final RowCache cache;
@@ -137,6 +141,7 @@ public final class GroupState {
 
     clock = new GroupClock(authorizer.getAppliedConfig(), group, row.getClock());
     retention = new Retention(config, authorizer.listConsumers(), row.getRetention());
+    diskUsage = new DiskUsage(retention.policy, row.getCoordinatorUsagesList());
 
     zoneMoves = new ZoneMoveRows(reader, new WriteBuffer(reader, hashSeed));
     ownership = new ZoneOwnership(group, authorizer, clock, zoneMoves);
@@ -448,12 +453,14 @@ public final class GroupState {
     long prunedTimestamp = retention.getPrunedTimestamp();
     long prunedBeforeDate = retention.getPrunedBeforeDate();
     if (redoLog.captureChanges(checkpoint, clock.getNowMs())) {
+      retainReservedCompensations();
       // Only now does the redo log need no block.
       retention.pruneRows(checkpoint, rules, clock.getTimestamp(), decisions.getPruningLimit());
     }
     if (rules.hasConsumerFailover()) {
       commandReports.pruneRows(prunedTimestamp);
     }
+    diskUsage.discountPrunedBlocks(retention.getPrunedTimestamp() - prunedTimestamp);
     commandReports.rows.captureChanges(checkpoint);
     decisions.captureChanges(checkpoint, prunedBeforeDate);
     EngineRow row =
@@ -463,6 +470,7 @@ public final class GroupState {
             .setLastReceipt(lastReceipt)
             .setFlushedAtMs(redoLog.getFlushedAtMs())
             .setClock(clock.captureState())
+            .addAllCoordinatorUsages(diskUsage.captureState())
             .setRetention(retention.captureState(rules))
             .setBacklogDuplicateByteCount(backlog.getDuplicateByteCount())
             .build();
@@ -481,5 +489,21 @@ public final class GroupState {
     zoneMoves.onCheckpointStored(storedSequence);
     outbox.onCheckpointStored(storedSequence);
     commandReports.rows.onCheckpointStored(storedSequence);
+  }
+
+  /** A coordinator can understate the retention date, and the verdict can follow its pruning. */
+  private void retainReservedCompensations() {
+    if (!rules.retainsForeignCompensationsLongest()) {
+      return;
+    }
+    long dateFloor = retention.getDateFloor();
+    for (ReservedAttempt reserved : reservations.listAttempts()) {
+      long retentionDate = reserved.attempt().getRetentionDate();
+      if (reserved.attempt().isCompensation()
+          && retentionDate < dateFloor
+          && !retention.isPruned(retentionDate)) {
+        decisions.retainCompensation(reserved.decisionId(), RetentionPolicy.UNKNOWN_LEASE_END);
+      }
+    }
   }
 }

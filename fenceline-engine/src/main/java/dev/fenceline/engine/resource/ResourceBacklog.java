@@ -12,7 +12,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
-/** One resource's queue of the commits in the {@code CommitBacklog}, with running sums. */
+/**
+ * One resource's queue of the commits in the {@code CommitBacklog}, with running sums. Its entries
+ * are a sorted run, and a binary heap of the commits that arrived after a later one. The last
+ * commit is always in the run.
+ */
 public final class ResourceBacklog implements ResidentRows.Source {
   public final Resource resource;
   private final WriteBuffer rows;
@@ -41,7 +45,7 @@ public final class ResourceBacklog implements ResidentRows.Source {
   }
 
   public long getCommitCount() {
-    return sums.getEndIndex() - sums.getFirstIndex();
+    return sums.getEndIndex() - sums.getFirstIndex() + sums.getLateCount();
   }
 
   /** Returns the lowest commit timestamp, or {@link Long#MAX_VALUE} if there is no commit. */
@@ -55,11 +59,17 @@ public final class ResourceBacklog implements ResidentRows.Source {
         && firstTimestamp <= resource.getOrCreateContention().getLowestProposal();
   }
 
-  /** Returns the key of the commit that {@code offset} others precede. */
+  /** Returns a commit's key. The offsets cover the sorted run, and then the heap. */
   public RowKey readCommitKey(long offset) {
-    return new RowKey(
-        Objects.requireNonNull(
-            rows.getRow(createEntryKey(sums.getFirstIndex() + offset)), "backlog entry"));
+    long index = sums.getFirstIndex() + offset;
+    return index < sums.getEndIndex()
+        ? readEntry(index)
+        : readLateEntry(index - sums.getEndIndex());
+  }
+
+  /** Returns the key of the commit with the lowest timestamp. Requires a commit. */
+  public RowKey readFirstCommitKey() {
+    return isFirstLate() ? readLateEntry(0) : readCommitKey(0);
   }
 
   /** Returns how many commits are above {@code timestamp}. It reads the entry of each. */
@@ -90,12 +100,16 @@ public final class ResourceBacklog implements ResidentRows.Source {
     }
   }
 
-  /** Unless the timestamp is above that of every other commit, {@link #sortEntries} must follow. */
-  public void addLast(Commit commit, ResolvedEffect chain) {
-    rows.putRow(
-        createEntryKey(sums.getEndIndex()), Objects.requireNonNull(commit.backlogKey).getBytes());
-    sums.setEndIndex(sums.getEndIndex() + 1)
-        .setLastTimestamp(Math.max(sums.getLastTimestamp(), commit.timestamp))
+  /** Without {@code usesHeap}, {@link #sortEntries} must follow a commit that is not the latest. */
+  public void addCommit(Commit commit, ResolvedEffect chain, boolean usesHeap) {
+    RowKey key = Objects.requireNonNull(commit.backlogKey);
+    if (usesHeap && commit.timestamp < sums.getLastTimestamp()) {
+      addLateEntry(key);
+    } else {
+      rows.putRow(createEntryKey(sums.getEndIndex()), key.getBytes());
+      sums.setEndIndex(sums.getEndIndex() + 1);
+    }
+    sums.setLastTimestamp(Math.max(sums.getLastTimestamp(), commit.timestamp))
         .setOldestAdmittedTimestamp(
             Math.min(sums.getOldestAdmittedTimestamp(), commit.admittedTimestamp));
     firstTimestamp = Math.min(firstTimestamp, commit.timestamp);
@@ -104,8 +118,12 @@ public final class ResourceBacklog implements ResidentRows.Source {
 
   /** Requires the first commit. */
   public void removeFirst(Commit commit, ResolvedEffect chain) {
-    rows.deleteRow(createEntryKey(sums.getFirstIndex()));
-    sums.setFirstIndex(sums.getFirstIndex() + 1);
+    if (isFirstLate()) {
+      removeFirstLateEntry();
+    } else {
+      rows.deleteRow(createEntryKey(sums.getFirstIndex()));
+      sums.setFirstIndex(sums.getFirstIndex() + 1);
+    }
     updateFirstTimestamp();
     addToSums(commit, chain, -1);
   }
@@ -116,7 +134,58 @@ public final class ResourceBacklog implements ResidentRows.Source {
   }
 
   private void updateFirstTimestamp() {
-    firstTimestamp = getCommitCount() == 0 ? Long.MAX_VALUE : getTimestamp(readCommitKey(0));
+    firstTimestamp = getCommitCount() == 0 ? Long.MAX_VALUE : getTimestamp(readFirstCommitKey());
+  }
+
+  private boolean isFirstLate() {
+    return sums.getLateCount() > 0
+        && getTimestamp(readLateEntry(0)) < getTimestamp(readCommitKey(0));
+  }
+
+  private void addLateEntry(RowKey key) {
+    long heapIndex = sums.getLateCount();
+    sums.setLateCount(heapIndex + 1);
+    for (; heapIndex > 0; heapIndex = (heapIndex - 1) / 2) {
+      RowKey parent = readLateEntry((heapIndex - 1) / 2);
+      if (getTimestamp(parent) < getTimestamp(key)) {
+        break;
+      }
+      putLateEntry(heapIndex, parent);
+    }
+    putLateEntry(heapIndex, key);
+  }
+
+  private void removeFirstLateEntry() {
+    long count = sums.getLateCount() - 1;
+    RowKey last = readLateEntry(count);
+    long heapIndex = 0;
+    for (long child = 1; child < count; child = 2 * heapIndex + 1) {
+      if (child + 1 < count
+          && getTimestamp(readLateEntry(child + 1)) < getTimestamp(readLateEntry(child))) {
+        child++;
+      }
+      RowKey lowest = readLateEntry(child);
+      if (getTimestamp(last) < getTimestamp(lowest)) {
+        break;
+      }
+      putLateEntry(heapIndex, lowest);
+      heapIndex = child;
+    }
+    putLateEntry(heapIndex, last);
+    rows.deleteRow(createEntryKey(-1 - count));
+    sums.setLateCount(count);
+  }
+
+  private RowKey readLateEntry(long heapIndex) {
+    return readEntry(-1 - heapIndex);
+  }
+
+  private void putLateEntry(long heapIndex, RowKey commitKey) {
+    rows.putRow(createEntryKey(-1 - heapIndex), commitKey.getBytes());
+  }
+
+  private RowKey readEntry(long index) {
+    return new RowKey(Objects.requireNonNull(rows.getRow(createEntryKey(index)), "backlog entry"));
   }
 
   private void addToSums(Commit commit, ResolvedEffect chain, int sign) {

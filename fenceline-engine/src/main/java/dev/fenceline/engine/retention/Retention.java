@@ -11,6 +11,7 @@ import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.ReasonCode;
+import dev.fenceline.protocol.wire.Resumption;
 import dev.fenceline.protocol.wire.RetentionMark;
 import dev.fenceline.protocol.wire.RetentionState;
 import dev.fenceline.protocol.wire.ShardHold;
@@ -61,6 +62,9 @@ public final class Retention {
   /** Samples of the time at blocks that are not pruned, in ascending order. */
   private final ArrayDeque<RetentionMark> marks;
 
+  /** Ascending. The clocks may have been behind before each, so its step ages no data. */
+  private final ArrayDeque<Resumption> resumptions;
+
   /** Catches up with the wall clocks, at a limited rate. A pause is measured from it. */
   private final ConfirmedTime confirmedTime;
 
@@ -107,6 +111,7 @@ public final class Retention {
     unconfirmedStartMs = state.getUnconfirmedStartMs();
     contradictedTimeMs = state.getContradictedTimeMs();
     marks = new ArrayDeque<>(state.getMarksList());
+    resumptions = new ArrayDeque<>(state.getResumptionsList());
     state.getParticipantsList().forEach(dates -> unsettledDates.put(dates.getGroup(), dates));
     shardHold = state.hasShardHold() ? state.getShardHold() : null;
     setConsumers(consumers);
@@ -133,6 +138,7 @@ public final class Retention {
       timeMs = blockTimeMs;
       confirmTime(timeMs);
       marks.clear();
+      resumptions.clear();
     }
     if (sequence == 1 || isBlockTimePlausible()) {
       acceptBlockTime();
@@ -150,10 +156,28 @@ public final class Retention {
     measuredTime.resetTime(newTimeMs);
   }
 
-  /** Returns the time by which the date floor rises and rows are deleted. */
+  /** Returns the confirmed time without most of what it has gained by catching up. */
   public long getRetentionTimeMs() {
     long maxLagMs = retentionSeconds * 1000 / MAX_LAG_DIVISOR;
     return Math.max(measuredTime.getTimeMs(), confirmedTime.getTimeMs() - maxLagMs);
+  }
+
+  /**
+   * Returns the time by which the date floor rises and rows are deleted: the retention time without
+   * the steps of the resumptions in the last retention period.
+   */
+  private long getPruningTimeMs() {
+    long pruningTimeMs = getRetentionTimeMs();
+    for (Resumption resumption : resumptions.reversed()) {
+      if (!isPastRetention(resumption.getToTimeMs(), pruningTimeMs)) {
+        pruningTimeMs -= resumption.getToTimeMs() - resumption.getFromTimeMs();
+      }
+    }
+    return pruningTimeMs;
+  }
+
+  private boolean isPastRetention(long pastTimeMs, long pruningTimeMs) {
+    return pruningTimeMs - pastTimeMs >= retentionSeconds * 1000;
   }
 
   /** Returns the highest block time outside a pause. */
@@ -200,7 +224,7 @@ public final class Retention {
   }
 
   private void confirmStartIfDue() {
-    if (getRetentionTimeMs() - unconfirmedStartMs >= retentionSeconds * 1000) {
+    if (isPastRetention(unconfirmedStartMs, getPruningTimeMs())) {
       unconfirmedStartMs = 0;
       contradictedTimeMs = 0;
     }
@@ -213,10 +237,12 @@ public final class Retention {
 
   public void resumePruning(long expectedPausedAtSequence, ExecutionRules rules) {
     if (pausedAtSequence != 0 && pausedAtSequence == expectedPausedAtSequence) {
-      if (contradictedTimeMs != 0 && rules.retainsContradictedPeriod()) {
-        // The marks and dates since the backward jump may be far too low for what they cover.
-        marks.clear();
-        unconfirmedStartMs = blockTimeMs;
+      if (rules.excludesResumptionsFromAges()) {
+        resumptions.add(
+            Resumption.newBuilder()
+                .setFromTimeMs(getRetentionTimeMs())
+                .setToTimeMs(blockTimeMs)
+                .build());
       }
       acceptBlockTime();
       confirmTime(blockTimeMs);
@@ -225,12 +251,7 @@ public final class Retention {
 
   /** Returns the lowest date that the group accepts. */
   public long getDateFloor() {
-    return computeDateFloor(getRetentionTimeMs());
-  }
-
-  /** Returns the lowest retention date that a search by name covers. */
-  public long getSearchFloor(ExecutionRules rules) {
-    return contradictedTimeMs != 0 && rules.retainsContradictedPeriod() ? 0 : getDateFloor();
+    return computeDateFloor(getPruningTimeMs());
   }
 
   /** Returns a date below which the group will never accept one again. */
@@ -405,6 +426,8 @@ public final class Retention {
   public void pruneRows(
       Checkpoint checkpoint, ExecutionRules rules, long timestamp, long limitSeconds) {
     if (pausedAtSequence == 0 && !acknowledgedSequences.isEmpty()) {
+      long pruningTimeMs = getPruningTimeMs();
+      resumptions.removeIf(step -> isPastRetention(step.getToTimeMs(), pruningTimeMs));
       advancePrunedDate(limitSeconds);
       pruneBlocks(checkpoint, limitSeconds);
       addMark(checkpoint.getSequence(), rules.recordsTimestampInMarks() ? timestamp : 0);
@@ -430,6 +453,7 @@ public final class Retention {
         .setUnconfirmedStartMs(unconfirmedStartMs)
         .setContradictedTimeMs(contradictedTimeMs)
         .addAllMarks(marks)
+        .addAllResumptions(resumptions)
         .addAllConsumers(listConsumerPositions())
         .addAllParticipants(unsettledDates.values())
         .build();
@@ -449,7 +473,7 @@ public final class Retention {
     while (!marks.isEmpty()
         && marks.getFirst().getSequence() <= acknowledgedSequence
         && marks.getFirst().getTimeMs() / 1000 < limitSeconds
-        && marks.getFirst().getTimeMs() <= getRetentionTimeMs() - retentionSeconds * 1000) {
+        && isPastRetention(marks.getFirst().getTimeMs(), getPruningTimeMs())) {
       prunedTimestamp = marks.getFirst().getTimestamp();
       prunedSequence = marks.removeFirst().getSequence();
     }
@@ -471,7 +495,7 @@ public final class Retention {
     long intervalMs = retentionSeconds * 1000 / MARKS_PER_RETENTION;
     if (marks.isEmpty()
         || timeMs - marks.getLast().getTimeMs() >= intervalMs
-        || getRetentionTimeMs() - getRetentionTimeMs(marks.getLast()) >= intervalMs) {
+        || getPruningTimeMs() - getPruningTimeMs(marks.getLast()) >= intervalMs) {
       if (marks.size() == MAX_MARK_COUNT) {
         marks.removeLast();
       }
@@ -480,7 +504,7 @@ public final class Retention {
               .setSequence(sequence)
               .setTimeMs(timeMs)
               .setTimestamp(timestamp)
-              .setUnconfirmedDurationMs(timeMs - getRetentionTimeMs())
+              .setUnconfirmedDurationMs(timeMs - getPruningTimeMs())
               .build());
     }
   }
@@ -492,12 +516,12 @@ public final class Retention {
       if (acknowledgedSequences.isEmpty() || mark.getSequence() > getAcknowledgedSequence()) {
         break;
       }
-      dateFloor = computeDateFloor(getRetentionTimeMs(mark));
+      dateFloor = computeDateFloor(getPruningTimeMs(mark));
     }
     return Math.min(dateFloor, getPermanentDateFloor());
   }
 
-  private static long getRetentionTimeMs(RetentionMark mark) {
+  private static long getPruningTimeMs(RetentionMark mark) {
     return mark.getTimeMs() - mark.getUnconfirmedDurationMs();
   }
 

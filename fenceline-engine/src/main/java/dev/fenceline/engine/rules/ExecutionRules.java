@@ -176,6 +176,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
+  public boolean recordsDiskUsage() {
+    return version.isAtLeast(V5);
+  }
+
   // The block budget
 
   public boolean hasBlockBudget() {
@@ -267,8 +271,8 @@ public final class ExecutionRules {
     return version.isAtLeast(V5);
   }
 
-  /** What a contradicted clock has dated is kept and found for a full period after a resumption. */
-  public boolean retainsContradictedPeriod() {
+  /** The step by which an operator ends a pause of pruning ages no block and no decision. */
+  public boolean excludesResumptionsFromAges() {
     return version.isAtLeast(V5);
   }
 
@@ -332,6 +336,10 @@ public final class ExecutionRules {
 
   public boolean reordersBacklog() {
     return version.isAtLeast(V3);
+  }
+
+  public boolean keepsLateCommitsInHeap() {
+    return version.isAtLeast(V5);
   }
 
   public boolean countsBacklogDuplicates() {

@@ -37,7 +37,7 @@ public final class CommitBacklog {
   /** A resource with a backlog cannot be evicted. A commit that needs one more stays in memory. */
   static final int MAX_RESOURCE_COUNT = 4096;
 
-  /** The entries that one checkpoint may move, to insert commits whose verdicts were late. */
+  /** The entries that a checkpoint of rules version 3 or 4 may move, to insert late commits. */
   private static final int MAX_REORDERED_ENTRY_COUNT = 16_384;
 
   /** The home group of a decision whose terminal the configuration no longer has. */
@@ -176,7 +176,8 @@ public final class CommitBacklog {
         }
       }
       if (backlogsById.size() + chains.size() - backlogs.size() <= MAX_RESOURCE_COUNT
-          && reordering.tryAdmitCommit(commit.timestamp, backlogs)) {
+          && (rules.keepsLateCommitsInHeap()
+              || reordering.tryAdmitCommit(commit.timestamp, backlogs))) {
         appendCommit(commit, chains, sequence);
         added.add(commit);
       }
@@ -236,7 +237,7 @@ public final class CommitBacklog {
       ResourceBacklog backlog =
           queue.backlog == null ? createBacklog(chain.resource) : queue.backlog;
       queue.removeChain(CommitQueue.QueuedChain.summarizeChain(commit, chain));
-      backlog.addLast(commit, chain);
+      backlog.addCommit(commit, chain, rules.keepsLateCommitsInHeap());
       resourceRows.putRow(backlog.getSums().getId(), backlog);
     }
   }

@@ -22,12 +22,14 @@ final class DiskReserve {
   private final StateStore store;
   private final Principal self;
   private final GroupDiskSpace space;
+  private final DiskQuota quota;
 
   /** What each coordinator has stored since the free space became critical. */
   private final SharedCapacity<Principal> storedBytes;
 
   DiskReserve(Environment environment, StateStore store, GroupDiskSpace space) {
     this.space = space;
+    quota = new DiskQuota(environment, store);
     this.store = store;
     self = environment.keyring().getPrincipal();
     storedBytes = new SharedCapacity<>(space.criticalBytes / COORDINATOR_SHARE_DIVISOR, 0);
@@ -38,42 +40,61 @@ final class DiskReserve {
    * differs.
    */
   void checkBatch(PendingBatch pending, boolean isForwarded) throws RefusalException {
-    if (!(isForwarded ? store.isNearlyFull() : space.isNearlyFull())) {
+    Principal sender = pending.batch.sender();
+    boolean isNearlyFull = isForwarded ? store.isNearlyFull() : space.isNearlyFull();
+    if (!isNearlyFull && !quota.isExceeded(sender, isForwarded)) {
       return;
     }
+    String cause =
+        isNearlyFull
+            ? describeShortage()
+            : "%s has used its quota of the disk of %s".formatted(sender, self);
     if (pending.batch.requests().stream()
         .anyMatch(parsed -> Batches.needsDiskSpace(parsed.request()))) {
-      throw new RefusalException(ErrorCode.DISK_FULL, describeShortage());
+      throw new RefusalException(ErrorCode.DISK_FULL, cause);
     }
-    Principal sender = pending.batch.sender();
-    if (!isForwarded && isShareExhausted(sender)) {
+    if (!isForwarded && isReserveShareExhausted(sender)) {
       throw new RefusalException(
           ErrorCode.DISK_FULL,
-          "%s, and %s has used its share of min_free_disk_bytes"
-              .formatted(describeShortage(), sender));
+          "%s, and %s has used its share of min_free_disk_bytes".formatted(cause, sender));
+    }
+    if (!isForwarded && quota.isExhausted(sender)) {
+      throw new RefusalException(ErrorCode.DISK_FULL, cause);
     }
   }
 
+  /** Returns whether {@code sender} should sign no attempt, since even its release takes space. */
   boolean isShareExhausted(Principal sender) {
-    return sender.role() == Principal.Role.COORDINATOR
-        && !storedBytes.hasRoom(sender)
-        && space.isCritical();
+    return isReserveShareExhausted(sender) || quota.isExceeded(sender, false);
+  }
+
+  /** Returns whether the group may refuse to order a lookup of {@code sender}. */
+  boolean lacksSpace(Principal sender) {
+    return space.isNearlyFull() || quota.isExceeded(sender, false);
   }
 
   void onBlockCommitted(CommittedBlock block) {
-    if (!space.isCritical()) {
+    boolean isCritical = space.isCritical();
+    if (!isCritical) {
       storedBytes.clear();
-      return;
     }
     for (CommittedBlock.BatchRange range : block.batches()) {
-      if (range.sender().role() == Principal.Role.COORDINATOR) {
+      if (range.sender().role() == Principal.Role.COORDINATOR
+          && (isCritical || quota.isExceeded(range.sender(), false))) {
         long byteCount = BATCH_OVERHEAD_BYTES;
         for (int index = 0; index < range.count(); index++) {
           byteCount += block.results().getResults(range.firstIndex() + index).size();
         }
-        storedBytes.addUsage(range.sender(), byteCount);
+        storedBytes.addUsage(range.sender(), isCritical ? byteCount : 0);
+        quota.recordBatch(range.sender(), byteCount);
       }
     }
+  }
+
+  private boolean isReserveShareExhausted(Principal sender) {
+    return sender.role() == Principal.Role.COORDINATOR
+        && !storedBytes.hasRoom(sender)
+        && space.isCritical();
   }
 
   private String describeShortage() {

@@ -175,7 +175,8 @@ final class ReadService {
       Certificate certificate =
           outcome == null
               ? null
-              : storedOutcomes.findCertificate(request.getQuery().getOutcome(), outcome);
+              : storedOutcomes.findCertificate(
+                  key.connection().getPeer(), request.getQuery().getOutcome(), outcome);
       if (certificate != null) {
         reply.setCertificate(certificate);
       }

@@ -184,7 +184,7 @@ final class ReplicaServices {
                 consensus,
                 background,
                 readBarrier,
-                new StoredOutcomes(chain, diskSpace),
+                new StoredOutcomes(chain, diskReserve),
                 restoreStatus,
                 configService.getWithdrawals()),
             new ScanService(

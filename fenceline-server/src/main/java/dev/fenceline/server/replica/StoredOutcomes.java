@@ -3,6 +3,7 @@ package dev.fenceline.server.replica;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.crypto.MerkleTree;
 import dev.fenceline.protocol.wire.BlockResults;
@@ -25,16 +26,17 @@ final class StoredOutcomes {
   private static final int MAX_SCANNED_BYTES = 4 << 20;
 
   private final ExecutionChain chain;
-  private final GroupDiskSpace space;
+  private final DiskReserve reserve;
 
-  StoredOutcomes(ExecutionChain chain, GroupDiskSpace space) {
+  StoredOutcomes(ExecutionChain chain, DiskReserve reserve) {
     this.chain = chain;
-    this.space = space;
+    this.reserve = reserve;
   }
 
   /** Returns null if the disk has room for an ordered lookup, or the verdict is not found. */
-  @Nullable Certificate findCertificate(DecisionKey decision, DecisionOutcome outcome) {
-    if (!space.isNearlyFull()) {
+  @Nullable Certificate findCertificate(
+      Principal reader, DecisionKey decision, DecisionOutcome outcome) {
+    if (!reserve.lacksSpace(reader)) {
       return null;
     }
     long byteCount = 0;

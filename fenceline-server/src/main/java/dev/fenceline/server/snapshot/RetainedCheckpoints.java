@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * The views of the last few checkpoints, and of older ones that peers were offered or have pinned.
  */
 final class RetainedCheckpoints {
-  /** Bounds the heap for an extended pin: the log's index has an entry for each retained block. */
+  /**
+   * An extended pin holds no blocks beyond this count, since the log's index has an entry on the
+   * heap for each. Its requester then continues with a transfer of the changes.
+   */
   private static final long MAX_EXTENDED_BLOCK_COUNT = 100_000;
 
   /** An offered checkpoint can be pinned for this long, however many newer ones follow. */
@@ -92,7 +95,10 @@ final class RetainedCheckpoints {
       oldest = Math.min(oldest, offerNanosBySequence.firstKey());
     }
     for (Pin pin : pins.values()) {
-      oldest = Math.min(oldest, pin.getRetainedSequence());
+      if (!pin.isExpired(scheduler.getMonotonicNanos(), false)
+          || recentSequences.getLast() - pin.getRetainedSequence() <= MAX_EXTENDED_BLOCK_COUNT) {
+        oldest = Math.min(oldest, pin.getRetainedSequence());
+      }
     }
     return oldest;
   }
@@ -137,9 +143,7 @@ final class RetainedCheckpoints {
   /** A pin has its extended deadline only while the disk is far from nearly full. */
   private boolean isPinExpired(int requesterIndex, Pin pin, long nowNanos) {
     boolean isExtended =
-        recentSequences.getLast() - pin.getRetainedSequence() <= MAX_EXTENDED_BLOCK_COUNT
-            && store.getAvailableDiskBytes() - minFreeDiskBytes
-                >= minFreeBytesByRequester[requesterIndex];
+        store.getAvailableDiskBytes() - minFreeDiskBytes >= minFreeBytesByRequester[requesterIndex];
     return pin.isExpired(nowNanos, isExtended);
   }
 

@@ -114,16 +114,17 @@ class SlowLinkTest {
 
   @ParameterizedTest
   @CsvSource({"48, true", "49, false"})
-  void extendsAPinForAtMost100000Blocks(int blocksPerChunk, boolean isKept) {
-    assertThat(isPinKept(512, 1000, 100_000, blocksPerChunk)).isEqualTo(isKept);
+  void holdsAtMost100000BlocksForAnExtendedPin(int blocksPerChunk, boolean isKept) {
+    assertThat(runTransfer(512, 1000, 100_000, blocksPerChunk).getOldestSequence() == 1)
+        .isEqualTo(isKept);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A pin is extended for 100,000 blocks, which bounds the heap that a liar can hold",
-      withExceptions = AssertionError.class)
   void keepsAPinFor512MiBAt1MbitInABusyGroup() {
-    assertThat(isPinKept(512, 1000, 100_000, 100)).isTrue();
+    RetainedCheckpoints checkpoints = runTransfer(512, 1000, 100_000, 100);
+
+    assertThat(checkpoints.getView(Objects.requireNonNull(checkpoints.acquirePin(0, PINNED_SCOPE))))
+        .isNotNull();
   }
 
   @Test
@@ -193,8 +194,13 @@ class SlowLinkTest {
     assertThat(pin.isExpired(1000 * SECOND_NANOS, false)).isTrue();
   }
 
-  /** The source has 100,000 MiB free at the pin's start, and {@code freeMib} afterwards. */
   private boolean isPinKept(int sizeMib, int rateKbit, long freeMib, int blocksPerChunk) {
+    return runTransfer(sizeMib, rateKbit, freeMib, blocksPerChunk).getOldestSequence() == 1;
+  }
+
+  /** The source has 100,000 MiB free at the pin's start, and {@code freeMib} afterwards. */
+  private RetainedCheckpoints runTransfer(
+      int sizeMib, int rateKbit, long freeMib, int blocksPerChunk) {
     MemoryStateStore store = group.stores.get(1);
     RetainedCheckpoints checkpoints = new RetainedCheckpoints(group.createEnvironment(1), store, 0);
     LongConsumer addCheckpoint =
@@ -218,7 +224,7 @@ class SlowLinkTest {
       pin.recordRequest(group.scheduler.getMonotonicNanos());
       addCheckpoint.accept(1 + (long) index * blocksPerChunk);
     }
-    return checkpoints.getOldestSequence() == 1;
+    return checkpoints;
   }
 
   private void assertKeepsPin(int advancingSeconds) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With 2 skewed clocks, a quorum needs the vote of one faulty replica. */
 final class ClockSkewLiarScenarioTest {
@@ -22,9 +21,6 @@ final class ClockSkewLiarScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leader counts a peer as a voter by that peer's own status",
-      withExceptions = AssertionError.class)
   void proposesNoRequestsWhileTheFaultyReplicaClaimsToVote() {
     assertThat(measureLargestBlockBytes(/* claimsToVote= */ true)).isLessThan(100);
   }

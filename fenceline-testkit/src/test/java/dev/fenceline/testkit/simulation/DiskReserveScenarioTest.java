@@ -13,6 +13,7 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Request;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DiskReserveScenarioTest {
   private static final int RESERVE_BYTES = 256 << 10;
+
+  /** The space above the reserve, in the tests that count the state against the free space. */
+  private static final long CAPACITY_BYTES = 512 << 10;
+
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(1);
 
   private Scenario scenario = createScenario(1);
@@ -322,18 +327,67 @@ final class DiskReserveScenarioTest {
     assertThat(lookup).isCompleted();
   }
 
-  /** The disks have room for 50 decisions above their reserve. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAfterAnotherCoordinatorHasOfferedADiskOfDecisions(boolean isRestarted) {
+    fillDisksFromCoordinator1();
+    if (isRestarted) {
+      scenario.cluster.listReplicas(0).forEach(Node::kill);
+      scenario.cluster.listReplicas(0).forEach(Node::start);
+      scenario.cluster.runFor(Duration.ofSeconds(5));
+      offerCommits(400, 500);
+    }
+    assertDiskFull(runCommit(1));
+    assertThat(runCommit(0)).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+    assertThat(measureStateBytes()).isBetween(CAPACITY_BYTES * 8 / 9, CAPACITY_BYTES);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "No quota limits the disk space of one coordinator's decisions",
-      withExceptions = AssertionError.class)
-  void commitsAfterAnotherCoordinatorHasOfferedADiskOfDecisions() {
-    for (int index = 0; index < 60; index++) {
-      assertThat(runCommit(1)).isDone();
-      setNearlyFull(scenario.cluster.getLeader(0).getStatus().getCommittedDecisionCount() >= 50);
+  void answersLookupsBeyondTheQuotaWithoutFillingTheDisks() {
+    fillDisksFromCoordinator1();
+
+    for (int index = 0; index < 1000; index++) {
+      assertThat(
+              scenario.awaitResult(
+                  scenario.cluster.getCoordinator(1).readOutcome(Scenario.createId("large-0"))))
+          .containsInstanceOf(Outcome.Committed.class);
+      updateFreeSpace();
     }
 
     assertThat(runCommit(0)).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+  }
+
+  @Test
+  void commitsForACoordinatorAgainOnceSpaceIsAdded() {
+    fillDisksFromCoordinator1();
+    setFreeDiskBytes(CAPACITY_BYTES);
+    scenario.cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(runCommit(1)).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+  }
+
+  private void fillDisksFromCoordinator1() {
+    offerCommits(0, 400);
+  }
+
+  /** Each commit of coordinator 1 stores about 1.8 kB. */
+  private void offerCommits(int fromIndex, int toIndex) {
+    var command = new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", "x".repeat(1000));
+    Branch branch = Branch.of(Collections.nCopies(8, command).toArray(Effect[]::new));
+    for (int index = fromIndex; index < toIndex; index++) {
+      var call = scenario.startCommit(1, "large-" + index, branch);
+      scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
+      scenario.cluster.runFor(Duration.ofSeconds(1));
+      updateFreeSpace();
+    }
+  }
+
+  private void updateFreeSpace() {
+    setFreeDiskBytes(RESERVE_BYTES + CAPACITY_BYTES - measureStateBytes());
+  }
+
+  private long measureStateBytes() {
+    return scenario.cluster.getLeader(0).getStore().estimateBytes(new byte[1], new byte[] {-1});
   }
 
   private static Scenario createScenario(int groupCount) {

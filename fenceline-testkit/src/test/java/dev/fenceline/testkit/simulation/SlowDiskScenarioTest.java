@@ -9,14 +9,10 @@ import dev.fenceline.protocol.effect.Effect;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlowDiskScenarioTest {
   /** The two rounds of one attempt need 8 s. */
   @Test
-  @ExpectedToFail(
-      value = "Each decision starts with the shortest lifetime and timestamp window",
-      withExceptions = AssertionError.class)
   void commitsAcrossGroupsWithinAMinuteWhileEachSyncTakes2Seconds() {
     checkCommitWithinAMinute(CertificateFormat.VERDICT);
   }

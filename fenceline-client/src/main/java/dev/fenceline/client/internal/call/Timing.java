@@ -111,6 +111,9 @@ public final class Timing {
   /** The longest pause between attempts. It is well below {@code claim_lifetime_ms}. */
   public static final long MAX_BACKOFF_NANOS = toNanos(50);
 
+  /** An attempt takes 2 blocks of 2 syncs each, and a sync may wait for another. */
+  public static final int SYNCS_PER_ATTEMPT = 8;
+
   /** The least {@code timestamp_window_ms} of a cross-group attempt. */
   public static final long MIN_TIMESTAMP_WINDOW_MS = 250;
 
@@ -130,11 +133,13 @@ public final class Timing {
    * not starve it. It stays below the cap by {@code clock_tolerance_ms}, by which the reported
    * clocks may be ahead of the leader's.
    */
-  public static long computeLifetimeMs(ClusterConfig config, int expiredAttemptCount) {
+  public static long computeLifetimeMs(
+      ClusterConfig config, long minimumMs, int expiredAttemptCount) {
     long capMs = config.getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS);
     long safeMs = Math.max(capMs - config.getSetting(Setting.CLOCK_TOLERANCE_MS), capMs / 4);
     return Math.min(
-        config.getSetting(Setting.ATTEMPT_LIFETIME_MS) << Math.min(expiredAttemptCount, 16),
+        Math.max(config.getSetting(Setting.ATTEMPT_LIFETIME_MS), minimumMs)
+            << Math.min(expiredAttemptCount, 16),
         safeMs);
   }
 

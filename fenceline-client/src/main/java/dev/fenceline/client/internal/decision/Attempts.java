@@ -91,8 +91,20 @@ final class Attempts {
     return environment.config().getSetting(Setting.MAX_ATTEMPT_LIFETIME_MS) / 4;
   }
 
+  /** Returns how long the log syncs of an attempt in {@code groups} may take. */
+  private long computeSyncDurationMs(BitSet groups) {
+    long syncNanos = 0;
+    for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
+      syncNanos = Math.max(syncNanos, sessions.getSession(group).health.getConfirmedSyncNanos());
+    }
+    return Timing.SYNCS_PER_ATTEMPT * syncNanos / 1_000_000;
+  }
+
   AttemptRun createAttempt(LiveDecision decision, CandidateSelector selection, Terms terms) {
-    long lifetimeMs = Timing.computeLifetimeMs(environment.config(), decision.expiredAttemptCount);
+    BitSet groups = selection.getGroups();
+    long syncMs = computeSyncDurationMs(groups);
+    long lifetimeMs =
+        Timing.computeLifetimeMs(environment.config(), syncMs, decision.expiredAttemptCount);
     TimestampWindow window =
         windowsByHomeGroup.computeIfAbsent(decision.homeGroup, group -> new TimestampWindow());
     Attempt.Builder builder =
@@ -112,7 +124,6 @@ final class Attempts {
             candidate -> builder.addCandidates(EncodedBranch.createCandidate(candidate.parts)));
 
     List<GroupSession> participants = new ArrayList<>(2);
-    BitSet groups = selection.getGroups();
     for (int group = groups.nextSetBit(0); group >= 0; group = groups.nextSetBit(group + 1)) {
       GroupSession session = sessions.getSession(group);
       builder.addFences(
@@ -131,7 +142,7 @@ final class Attempts {
       }
     }
     if (groups.cardinality() > 1) {
-      builder.setTimestampWindowMs(window.computeWindowMs(decision.exceededWindowCount));
+      builder.setTimestampWindowMs(window.computeWindowMs(syncMs, decision.exceededWindowCount));
     }
 
     Attempt attempt = builder.setIsParallel(terms.isParallel() && !participants.isEmpty()).build();

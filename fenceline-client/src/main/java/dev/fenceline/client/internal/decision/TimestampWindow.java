@@ -24,10 +24,11 @@ final class TimestampWindow {
   }
 
   /** The window grows fourfold with each attempt that exceeded it, and ends as 0: unlimited. */
-  int computeWindowMs(int exceededCount) {
+  int computeWindowMs(long minimumMs, int exceededCount) {
     long firstWindowMs =
         Math.max(
-            Timing.MIN_TIMESTAMP_WINDOW_MS, DURATION_MULTIPLE * smoothedDurationNanos / 1_000_000);
+            Math.max(Timing.MIN_TIMESTAMP_WINDOW_MS, minimumMs),
+            DURATION_MULTIPLE * smoothedDurationNanos / 1_000_000);
     long windowMs = firstWindowMs << (2 * Math.min(exceededCount, 8));
     return windowMs > Limits.MAX_TIMESTAMP_WINDOW_MS ? 0 : (int) windowMs;
   }

@@ -72,7 +72,8 @@ final class BatchSender {
     this.requests = requests;
     ClusterConfig config = environment.config();
     this.maxFirstTimeoutNanos =
-        Math.min(Timing.toNanos(Timing.computeLifetimeMs(config, 0)) / 4, Timing.MAX_TIMEOUT_NANOS);
+        Math.min(
+            Timing.toNanos(Timing.computeLifetimeMs(config, 0, 0)) / 4, Timing.MAX_TIMEOUT_NANOS);
     this.probe =
         new LeaderProbe(
             Timing.toNanos(config.getSetting(Setting.SLOW_LEADER_MARGIN_MS)),

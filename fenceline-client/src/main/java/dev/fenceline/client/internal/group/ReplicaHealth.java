@@ -38,7 +38,7 @@ public final class ReplicaHealth {
   private long latencyNanos;
   private long lastLatencyNanos;
   private long roundTripNanos;
-  private long syncNanos;
+  private long claimedSyncNanos;
   private long lastProgressNanos;
   private long lastCommitNanos;
   private long lastCommittedSendNanos;
@@ -189,7 +189,7 @@ public final class ReplicaHealth {
               hasWaitingCommits && roundTripNanos != 0
                   ? roundTripNanos
                   : Timing.MAX_ROUND_TRIP_NANOS);
-      syncNanos = Math.min(RoundTrip.toNanos(times.getQuorumSyncUs()), Timing.MAX_SYNC_NANOS);
+      claimedSyncNanos = RoundTrip.toNanos(times.getQuorumSyncUs());
     }
   }
 
@@ -203,11 +203,16 @@ public final class ReplicaHealth {
    * limits on that age allow for. The slowest request, a launch, takes 4 round trips.
    */
   long getDistanceNanos() {
-    return 4 * Math.max(0, roundTripNanos + syncNanos - Timing.LOCAL_ROUND_TRIP_NANOS);
+    return 4 * Math.max(0, roundTripNanos + getSyncNanos() - Timing.LOCAL_ROUND_TRIP_NANOS);
   }
 
   public long getSyncNanos() {
-    return syncNanos;
+    return Math.min(claimedSyncNanos, Timing.MAX_SYNC_NANOS);
+  }
+
+  /** Returns the leader's claim as far as the last batch, which took 2 syncs, confirms it. */
+  public long getConfirmedSyncNanos() {
+    return Math.min(claimedSyncNanos, lastLatencyNanos / 2);
   }
 
   long getTargetDelayNanos() {

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
@@ -44,10 +46,13 @@ final class Database {
 
   private final Path path;
   private final DBOptions databaseOptions;
+  private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
   private final RocksDB rocks;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final BlobCollection blobCollection;
   private final OutboxMerging outboxMerging;
+  private final CompactionSpace stateCompactions;
+  private final CompactionSpace outboxCompactions;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReadOptions latestRows = new ReadOptions();
   private final ReadOptions latestResults = new ReadOptions().setFillCache(false);
@@ -64,15 +69,28 @@ final class Database {
   Database(Path path, RocksOptions options, boolean isNew) throws RocksDBException {
     this.path = path;
     databaseOptions = options.createDatabaseOptions(isNew);
+    for (ColumnFamilyDescriptor shared : options.listColumnFamilies()) {
+      descriptors.add(
+          new ColumnFamilyDescriptor(
+              shared.getName(),
+              new ColumnFamilyOptions(shared.getOptions()).setDisableAutoCompactions(true)));
+    }
     try {
-      rocks =
-          RocksDB.open(databaseOptions, path.toString(), options.listColumnFamilies(), families);
+      rocks = RocksDB.open(databaseOptions, path.toString(), descriptors, families);
     } catch (RocksDBException exception) {
       closeOptions();
       throw exception;
     }
     blobCollection = new BlobCollection(rocks, families.getFirst());
     outboxMerging = new OutboxMerging(rocks, families.get(1));
+    stateCompactions = new CompactionSpace(rocks, families.getFirst(), true);
+    outboxCompactions = new CompactionSpace(rocks, families.get(1), false);
+    try {
+      limitTableCompactions(path.toFile().getUsableSpace());
+    } catch (RocksDBException exception) {
+      closeHandles();
+      throw exception;
+    }
   }
 
   Path getPath() {
@@ -205,10 +223,16 @@ final class Database {
     }
   }
 
-  /** Limits the blob values that a later compaction copies. Until the first call it copies none. */
-  synchronized void limitBlobCollection(long maxByteCount) {
+  /**
+   * Fits later compactions into {@code freeBytes}, and returns the space that their tables need.
+   * Until the first call they copy no blob values.
+   */
+  synchronized long limitCompactions(long freeBytes, long pendingWriteBytes) {
     try {
-      blobCollection.limitOutputBytes(maxByteCount);
+      long tableBytes = limitTableCompactions(freeBytes);
+      // The other half is for concurrent writes.
+      blobCollection.limitOutputBytes((freeBytes - pendingWriteBytes - tableBytes) / 2);
+      return tableBytes;
     } catch (RocksDBException exception) {
       throw reportFailure("configure", exception);
     }
@@ -221,6 +245,13 @@ final class Database {
     } catch (RocksDBException exception) {
       throw reportFailure("clone", exception);
     }
+  }
+
+  /** One compaction runs at a time. */
+  private long limitTableCompactions(long freeBytes) throws RocksDBException {
+    return Math.max(
+        stateCompactions.limitCompactions(freeBytes),
+        outboxCompactions.limitCompactions(freeBytes));
   }
 
   private void flushMemtables(boolean awaitsFlush) {
@@ -282,6 +313,7 @@ final class Database {
     latestResults.close();
     writeOptions.close();
     databaseOptions.close();
+    descriptors.forEach(descriptor -> descriptor.getOptions().close());
   }
 
   StorageException reportFailure(String operation, RocksDBException cause) {

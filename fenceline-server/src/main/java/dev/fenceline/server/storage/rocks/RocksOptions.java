@@ -56,6 +56,12 @@ final class RocksOptions implements AutoCloseable {
   /** Leaves the outbox no further level, in which the tombstones of pruning would wait. */
   private static final double OUTBOX_LEVEL_MULTIPLIER = 1 << 20;
 
+  /**
+   * The threads that read a store. The end of each one's read can add a job that deletes files to
+   * the pool of flushes, and a hung volume makes no further file obsolete.
+   */
+  private static final int READER_THREAD_COUNT = 4;
+
   /** The instances in this process, whose databases all share RocksDB's two thread pools. */
   private static final AtomicInteger OPEN_STORE_COUNT = new AtomicInteger();
 
@@ -155,9 +161,11 @@ final class RocksOptions implements AutoCloseable {
   /** Returns options that the caller closes. New pool threads inherit the caller's priority. */
   DBOptions createDatabaseOptions(boolean isNew) {
     // Each other store may block two threads of a pool, with its database and its replacement.
-    int threadCount = 2 * OPEN_STORE_COUNT.get() - 1;
+    int otherStoreCount = OPEN_STORE_COUNT.get() - 1;
+    int threadCount = 2 * otherStoreCount + 1;
     Env.getDefault()
-        .incBackgroundThreadsIfNeeded(threadCount, Priority.HIGH)
+        .incBackgroundThreadsIfNeeded(
+            threadCount + READER_THREAD_COUNT * otherStoreCount, Priority.HIGH)
         .incBackgroundThreadsIfNeeded(threadCount, Priority.LOW);
     return new DBOptions(databaseOptions)
         .setCreateIfMissing(isNew)

@@ -93,6 +93,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private long lastFlushNanos = System.nanoTime();
   private long freeSpaceDeadlineNanos = System.nanoTime();
   private volatile long pendingWriteBytes;
+  private volatile long compactionBytes;
+
+  /** The database may have postponed one when it opened. */
+  private volatile boolean isCompactionPostponed = true;
+
   private boolean isNearlyFull;
 
   private RocksStateStore(
@@ -305,7 +310,13 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     long nowNanos = System.nanoTime();
     if (nowNanos - freeSpaceDeadlineNanos >= 0) {
       freeSpaceDeadlineNanos = nowNanos + FREE_SPACE_INTERVAL_NANOS;
-      isNearlyFull = getAvailableDiskBytes() < options.minFreeDiskBytes;
+      long spareBytes = getAvailableDiskBytes() - options.minFreeDiskBytes;
+      // A compaction may take half of the minimum.
+      isNearlyFull = spareBytes < Math.max(0, compactionBytes - options.minFreeDiskBytes / 2);
+      if (isNearlyFull || isCompactionPostponed) {
+        // No flush may follow, and space may have been added or a compaction may have ended.
+        checkpointThread.execute(this::limitCompactions);
+      }
     }
     return isNearlyFull;
   }
@@ -386,10 +397,16 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
   }
 
+  private void limitCompactions() {
+    long freeBytes = getFreeDiskBytes();
+    compactionBytes = database.limitCompactions(freeBytes, pendingWriteBytes);
+    isCompactionPostponed = compactionBytes > freeBytes;
+  }
+
   private void flushDatabase() {
     flushShare = 1;
-    // A flush can start a compaction. The other half is for its tables and for concurrent writes.
-    database.limitBlobCollection(getAvailableDiskBytes() / 2);
+    // A flush can start a compaction.
+    limitCompactions();
     database.flushRows();
     durableSequence = writtenSequence;
     lastFlushNanos = System.nanoTime();

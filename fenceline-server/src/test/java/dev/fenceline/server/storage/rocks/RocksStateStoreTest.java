@@ -28,14 +28,16 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RocksStateStoreTest {
   private static final long NO_TIMED_FLUSH = Long.MAX_VALUE;
@@ -402,13 +404,32 @@ class RocksStateStoreTest {
     assertThat(measureCompactionOutputBytes(0, 4096, ".blob")).isBetween(8L << 20, 9L << 20);
   }
 
+  /** 48 tables would stop all writes if RocksDB counted them. */
   @Test
-  @ExpectedToFail(
-      value = "A compaction rewrites its tables, whatever the free space",
-      withExceptions = AssertionError.class)
-  void compactsTablesWithinTheMinimumFreeSpace() throws IOException {
-    assertThat(measureCompactionOutputBytes(Long.MAX_VALUE / 2, 1000, ".sst"))
-        .isLessThanOrEqualTo(MIN_FREE_BYTES);
+  void postponesACompactionUntilItsTablesFitOnTheDisk() throws IOException {
+    AtomicLong freeBytes = new AtomicLong(MIN_FREE_BYTES);
+    try (RocksStateStore store = openStore(freeBytes::get)) {
+      storeTables(store, 50, 1000);
+      List<Path> inputTables = findFiles(path, ".sst");
+      assertThat(inputTables).hasSize(50);
+
+      freeBytes.set(FREE_DISK_BYTES);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !store.isNearlyFull() && inputTables.stream().noneMatch(Files::exists));
+    }
+  }
+
+  /** The 11 tables have 11 MiB, and the minimum is 4 MiB. */
+  @ParameterizedTest
+  @CsvSource({"12, true", "20, false"})
+  void isNearlyFullBeforeItsNextCompactionLacksSpace(long freeMib, boolean isNearlyFull)
+      throws IOException {
+    try (RocksStateStore store = openStore(() -> freeMib << 20)) {
+      storeTables(store, 11, 1000);
+
+      assertThat(store.isNearlyFull()).isEqualTo(isNearlyFull);
+    }
   }
 
   /** Each table takes native memory. The state's family has up to 12 before it compacts them. */
@@ -492,25 +513,34 @@ class RocksStateStoreTest {
     store.flushCheckpoints();
   }
 
+  private RocksStateStore openStore(LongSupplier getFreeBytes) throws IOException {
+    var options =
+        new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, MIN_FREE_BYTES, 1, 0, 1 << 30, 0);
+    return RocksStateStore.open(
+        data, options, fixture, fixture.failures::add, _ -> getFreeBytes.getAsLong());
+  }
+
+  /** Flushes overlapping tables of 1,024 rows each. */
+  private static void storeTables(RocksStateStore store, int tableCount, int valueBytes) {
+    Random random = new Random(1);
+    for (int sequence = 1; sequence <= tableCount; sequence++) {
+      Checkpoint checkpoint = new Checkpoint(sequence);
+      for (int index = 0; index < 1024; index++) {
+        byte[] key = StateReader.createSequenceKey((byte) 1, 64L * index + sequence);
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        checkpoint.addChange(writer -> writer.put(key, value));
+      }
+      store.storeCheckpoint(checkpoint, StateStore.View::close);
+      store.flushCheckpoints();
+    }
+  }
+
   /** A compaction deletes its input only when its output is complete. */
   private long measureCompactionOutputBytes(long pendingWriteBytes, int valueBytes, String suffix)
       throws IOException {
-    Random random = new Random(1);
-    var options =
-        new RocksStateStore.Options(1 << 20, NO_TIMED_FLUSH, MIN_FREE_BYTES, 1, 0, 1 << 30, 0);
-    try (RocksStateStore store =
-        RocksStateStore.open(data, options, fixture, fixture.failures::add, _ -> FREE_DISK_BYTES)) {
-      for (int sequence = 1; sequence <= 11; sequence++) {
-        Checkpoint checkpoint = new Checkpoint(sequence);
-        for (int index = 0; index < 1024; index++) {
-          byte[] key = StateReader.createSequenceKey((byte) 1, 16L * index + sequence);
-          byte[] value = new byte[valueBytes];
-          random.nextBytes(value);
-          checkpoint.addChange(writer -> writer.put(key, value));
-        }
-        store.storeCheckpoint(checkpoint, StateStore.View::close);
-        store.flushCheckpoints();
-      }
+    try (RocksStateStore store = openStore(() -> FREE_DISK_BYTES)) {
+      storeTables(store, 11, valueBytes);
       List<Path> inputTables = findFiles(path, ".sst");
       List<Path> inputFiles = findFiles(path, suffix);
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,6 +22,8 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.TableFileDeletionInfo;
 
 class SharedThreadPoolsTest {
   /** The number of flushes after which replica 0 compacts. */
@@ -38,6 +41,11 @@ class SharedThreadPoolsTest {
 
     @Override
     public void onFlushBegin(RocksDB rocks, FlushJobInfo job) {
+      permits.acquireUninterruptibly();
+    }
+
+    @Override
+    public void onTableFileDeleted(TableFileDeletionInfo table) {
       permits.acquireUninterruptibly();
     }
 
@@ -76,6 +84,44 @@ class SharedThreadPoolsTest {
         awaitZero(neighbor, "rocksdb.num-files-at-level0");
       } finally {
         listener.permits.release(Integer.MAX_VALUE / 2);
+      }
+    }
+  }
+
+  @Test
+  void flushesWhileTheDeletionsOfFourReadersOfAnotherStoreHang()
+      throws IOException, RocksDBException {
+    RocksOptions.loadLibrary(path);
+    Env.getDefault().setBackgroundThreads(1, Priority.HIGH);
+    try (BlockingListener listener =
+            new BlockingListener(EnabledEventCallback.ON_TABLE_FILE_DELETED);
+        RocksOptions hungOptions = new RocksOptions(1 << 20);
+        DBOptions hungDatabaseOptions =
+            hungOptions.createDatabaseOptions(true).setListeners(List.of(listener));
+        RocksDB hung = openDatabase("hung", hungOptions, hungDatabaseOptions);
+        RocksOptions options = new RocksOptions(1 << 20);
+        DBOptions databaseOptions = options.createDatabaseOptions(true);
+        RocksDB neighbor = openDatabase("neighbor", options, databaseOptions)) {
+      List<RocksIterator> readers = new ArrayList<>();
+      try {
+        for (int count = 0; count < 4; count++) {
+          // Tables with only one key would be moved instead of rewritten.
+          hung.put(new byte[2], new byte[1]);
+          flushRows(hung, 1);
+          awaitZero(hung, "rocksdb.num-immutable-mem-table");
+          readers.add(hung.newIterator());
+        }
+        // After the compaction, each reader is the last to hold one of its input tables.
+        hung.compactRange();
+
+        readers.reversed().forEach(RocksIterator::close);
+        await().atMost(TIMEOUT).until(() -> listener.permits.getQueueLength() >= 3);
+
+        flushRows(neighbor, 1);
+        awaitZero(neighbor, "rocksdb.num-immutable-mem-table");
+      } finally {
+        listener.permits.release(Integer.MAX_VALUE / 2);
+        readers.forEach(RocksIterator::close);
       }
     }
   }

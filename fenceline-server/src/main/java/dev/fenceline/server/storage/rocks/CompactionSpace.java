@@ -1,0 +1,89 @@
+package dev.fenceline.server.storage.rocks;
+
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
+
+/**
+ * Postpones a column family's compactions while their tables would not fit on the disk, since each
+ * writes its output before it frees its input. RocksDB stalls no write meanwhile.
+ */
+final class CompactionSpace {
+  private final RocksDB rocks;
+  private final ColumnFamilyHandle family;
+  private final boolean rewritesLowerLevels;
+
+  /** A {@link Database} opens without compactions. */
+  private boolean isPostponed = true;
+
+  /**
+   * @param rewritesLowerLevels false if keys ascend, so that only the tombstones of pruning overlap
+   *     the last level, and their compaction writes almost nothing
+   */
+  CompactionSpace(RocksDB rocks, ColumnFamilyHandle family, boolean rewritesLowerLevels) {
+    this.rocks = rocks;
+    this.family = family;
+    this.rewritesLowerLevels = rewritesLowerLevels;
+  }
+
+  /** Applies to the compactions that start later, and returns the space that the largest needs. */
+  long limitCompactions(long freeBytes) throws RocksDBException {
+    long byteCount = estimateOutputBytes();
+    if (isPostponed != (byteCount > freeBytes)) {
+      isPostponed = !isPostponed;
+      rocks.setOptions(
+          family,
+          MutableColumnFamilyOptions.builder().setDisableAutoCompactions(isPostponed).build());
+    }
+    return byteCount;
+  }
+
+  /** Counts the memtables twice, for their flush and as an input. */
+  private long estimateOutputBytes() throws RocksDBException {
+    List<LevelMetaData> levels = rocks.getColumnFamilyMetaData(family).levels();
+    int baseLevel = (int) rocks.getLongProperty(family, "rocksdb.base-level");
+    long byteCount = sumBytes(levels.getFirst().files()) + sumBytes(levels.get(baseLevel).files());
+    for (int level = baseLevel; rewritesLowerLevels && level + 1 < levels.size(); level++) {
+      byteCount =
+          Math.max(
+              byteCount,
+              findLargestOverlapBytes(levels.get(level).files(), levels.get(level + 1).files()));
+    }
+    return byteCount + 2 * rocks.getLongProperty(family, "rocksdb.cur-size-all-mem-tables");
+  }
+
+  /** Returns the largest sum of a table and those that it overlaps. Both lists are sorted. */
+  private static long findLargestOverlapBytes(
+      List<SstFileMetaData> upper, List<SstFileMetaData> lower) {
+    long byteCount = 0;
+    int fromIndex = 0;
+    int toIndex = 0;
+    for (SstFileMetaData table : upper) {
+      while (fromIndex < lower.size()
+          && Arrays.compareUnsigned(lower.get(fromIndex).largestKey(), table.smallestKey()) < 0) {
+        fromIndex++;
+      }
+      while (toIndex < lower.size()
+          && Arrays.compareUnsigned(lower.get(toIndex).smallestKey(), table.largestKey()) <= 0) {
+        toIndex++;
+      }
+      byteCount =
+          Math.max(
+              byteCount, sumBytes(List.of(table)) + sumBytes(lower.subList(fromIndex, toIndex)));
+    }
+    return byteCount;
+  }
+
+  /** Omits the input of a running compaction, whose output already lowers the free space. */
+  private static long sumBytes(List<SstFileMetaData> tables) {
+    return tables.stream()
+        .filter(table -> !table.beingCompacted())
+        .mapToLong(SstFileMetaData::size)
+        .sum();
+  }
+}
