@@ -29,3 +29,7 @@ failed epochs, one peer that reports slow syncs, and a leader whose block does n
 **Failed attempt at that.** While one peer was unheard, any peer but the leader could raise the cap, since those three cannot all be faulty. The test of 20 s passed.
 But an honest leader's epoch can also need its timeout, when its first proposal is lost. With one member down and a liar that claimed slow syncs, the first commit after outages of 300, 500 and 900 s
 took 63, 317 and 279 s, against 16, 9 and 7 s. That breaks P5 with 2 faults, so it was left out. `commitsSoonAfterAnOutageWithOneMemberDownDespiteAClaimOfASlowDisk` keeps that case.
+
+**Why such an epoch needs its timeout.** By reading: the leader repeats its proposal, but with the original time. After `clock_tolerance_ms` a follower accepts it without a vote, so the epoch cannot commit.
+Voting for a block as old as the timeout would give a faulty leader nothing new. But a follower whose clock was skewed at the arrival, and a block below its parent's time, end an epoch in the same way,
+and each such case would turn one false claim into a stall of minutes. That was not built.

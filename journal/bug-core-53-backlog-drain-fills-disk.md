@@ -43,8 +43,9 @@ A process with only the store wrote 4 KiB values to a tmpfs, with a minimum of 1
 Nothing bounded the tables that a compaction rewrites: usually 12 of level 0, of up to 48 MiB each, and the next level. Postponing it was first rejected, since RocksDB stops all writes at 48 tables.
 That was a wrong guess. It stalls no write while automatic compactions are disabled.
 
-**Fix.** `CompactionSpace` computes the input of the largest compaction from the tables' metadata, before each flush. Beyond half of `min_free_disk_bytes` it counts against admission, and above the free space the family's compactions are disabled.
+**Fix.** `CompactionSpace` computes the input of the largest compaction from the tables' metadata, before each flush. It counts as used, like the backlog, and above the free space the family's compactions are disabled.
 A database opens with them disabled. The outbox's last level is left out: only the tombstones of pruning overlap it, and counting it would postpone the compaction that frees the space.
+A first version counted it only for new commits, so lookups could still take the room of the compaction that frees pruned data.
 RocksDB's own `max_allowed_space_usage` was rejected on paper, because it also fails flushes.
 
 **Tests.** `RocksStateStoreTest.postponesACompactionUntilItsTablesFitOnTheDisk` and `isNearlyFullBeforeItsNextCompactionLacksSpace`. They replace `compactsTablesWithinTheMinimumFreeSpace`, which had 1 GiB free and required a compaction of 11 MiB to finish with an output of 4 MiB.

@@ -1,5 +1,6 @@
 package dev.fenceline.engine;
 
+import static dev.fenceline.engine.TestCluster.acquireLease;
 import static dev.fenceline.engine.TestCluster.postLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +86,50 @@ class RetentionTest {
     assertThat(cluster.getGroup(2).acknowledgeBlocks(0).getErrorCode())
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(cluster.getGroup(2).engine.getPrunedSequence()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A consumer that returns is promised every effect",
+      withExceptions = AssertionError.class)
+  void prunesBesideAConsumerThatIsGone() {
+    assertPrunesWithin100Retentions(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first consumer is promised every effect",
+      withExceptions = AssertionError.class)
+  void prunesWithoutAConsumer() {
+    assertPrunesWithin100Retentions(2);
+  }
+
+  /** Group 1 has a second consumer that acknowledges nothing, and group 2 has no consumer. */
+  private void assertPrunesWithin100Retentions(int group) {
+    advanceTime(0);
+    for (int count = 0; count < 100; count++) {
+      advanceTime(60_000);
+      participant.acknowledgeBlocks(0);
+      home.acknowledgeBlocks(0);
+    }
+    requirePrunedBlocks();
+
+    assertThat(cluster.getGroup(group).engine.getPrunedSequence()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An ended lease is promised to stay, for reads and for conflicts with late bookings",
+      withExceptions = AssertionError.class)
+  void prunesALeaseThatEnded100RetentionsAgo() {
+    cluster.commitEffects(acquireLease("T01/z0/berth", 0, cluster.timeMs / 1000));
+    for (int count = 0; count < 100; count++) {
+      advanceTime(60_000);
+      home.acknowledgeBlocks(0);
+    }
+    requirePrunedBlocks();
+
+    assertThat(home.store.countRows(KeySpace.LEASE_PAGE)).isZero();
   }
 
   @Test
@@ -510,6 +555,13 @@ class RetentionTest {
     Reply verdict = cluster.commitAttempt(attempt, cluster.reserveAttempt(1, attempt));
     cluster.finalizeVerdict(1, verdict);
     return verdict;
+  }
+
+  private void requirePrunedBlocks() {
+    if (home.engine.getPrunedSequence() == 0) {
+      throw new IllegalStateException(
+          "group=0 has pruned nothing, although its consumer is current");
+    }
   }
 
   private void advanceTime(long durationMs) {

@@ -48,7 +48,7 @@ final class GroupDiskSpace {
 
   /** Returns whether the own disk is nearly full, but has half of {@code criticalBytes} left. */
   boolean needsPruningBlocks() {
-    return store.isNearlyFull() && store.getAvailableDiskBytes() >= criticalBytes / 2;
+    return store.isNearlyFull() && store.getFreeDiskBytes() >= criticalBytes / 2;
   }
 
   void onReport(Principal peer, DiskReport report) {

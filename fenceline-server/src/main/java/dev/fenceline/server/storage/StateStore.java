@@ -77,7 +77,9 @@ public interface StateStore extends StateReader {
   /** Sets the space that admitted work will still take, which then does not count as available. */
   void setPendingWriteBytes(long byteCount);
 
-  /** Measures the free space of the store's volume, less the pending writes. It may be negative. */
+  /**
+   * Measures the free space, less the pending writes and the next compaction. It may be negative.
+   */
   long getAvailableDiskBytes();
 
   /**

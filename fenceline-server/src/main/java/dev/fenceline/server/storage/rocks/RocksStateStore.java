@@ -310,9 +310,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     long nowNanos = System.nanoTime();
     if (nowNanos - freeSpaceDeadlineNanos >= 0) {
       freeSpaceDeadlineNanos = nowNanos + FREE_SPACE_INTERVAL_NANOS;
-      long spareBytes = getAvailableDiskBytes() - options.minFreeDiskBytes;
-      // A compaction may take half of the minimum.
-      isNearlyFull = spareBytes < Math.max(0, compactionBytes - options.minFreeDiskBytes / 2);
+      isNearlyFull = getAvailableDiskBytes() < options.minFreeDiskBytes;
       if (isNearlyFull || isCompactionPostponed) {
         // No flush may follow, and space may have been added or a compaction may have ended.
         checkpointThread.execute(this::limitCompactions);
@@ -333,7 +331,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   @Override
   public long getAvailableDiskBytes() {
-    return getFreeDiskBytes() - pendingWriteBytes;
+    return getFreeDiskBytes() - pendingWriteBytes - compactionBytes;
   }
 
   /** Any thread may call it. */
