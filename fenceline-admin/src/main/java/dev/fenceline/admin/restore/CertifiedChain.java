@@ -1,5 +1,7 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.wire.StatePage;
+import dev.fenceline.protocol.wire.ZoneCopyState;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.client.FencelineException;
@@ -164,6 +166,14 @@ final class CertifiedChain {
   }
 
   private void indexResult(Result result) {
+    if (result.getRestore().hasReinstatedState()) {
+      StatePage page = result.getRestore().getReinstatedState();
+      SavedRecord.listResults(page).forEach(this::indexResult);
+      for (ZoneCopyState move : SavedRecord.parseRecords(page).getActivatedMovesList()) {
+        importedPageCounts.put(move.getMoveId(), move.getSeal().getPageCount());
+        activatedSeals.put(move.getMoveId(), move.getSeal());
+      }
+    }
     if (result.getZoneMove().hasImportedPage()) {
       importedPageCounts.merge(
           result.getZoneMove().getMoveId(), result.getZoneMove().getPageCount(), Math::max);
@@ -335,6 +345,9 @@ final class CertifiedChain {
               zones.repeatStep(zoneMove);
             }
             addSteps(block.origin(), result, steps);
+            if (result.getRestore().hasReinstatedState()) {
+              flushSteps(steps);
+            }
           }
           if (block.isContiguous()) {
             raiseHead(block.origin());
@@ -368,6 +381,8 @@ final class CertifiedChain {
           .setDecision(result.getVerdict().getDecision())
           .setOutcome(result.getVerdict().getOutcome())
           .setIsLate(result.getVerdict().getIsLate());
+    } else if (answer.hasReinstatedState()) {
+      step.setReinstateState(answer.getReinstatedState().toBuilder().addOrigins(origin));
     } else if (answer.hasRecordedMissingPart()) {
       step.setRecordMissingPart(answer.getRecordedMissingPart());
     } else if (answer.hasMissingPart()) {

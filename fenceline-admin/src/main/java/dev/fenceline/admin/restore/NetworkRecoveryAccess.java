@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.server.storage.backup.BackupState;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.GroupStatuses;
 import dev.fenceline.admin.membership.ChangePublisher;
@@ -87,10 +88,8 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
   }
 
   @Override
-  public List<SavedResults> listBackups(int group) {
-    return backupStatesByGroup.getOrDefault(group, List.of()).stream()
-        .<SavedResults>map(state -> state::findResults)
-        .toList();
+  public List<BackupState> listBackups(int group) {
+    return backupStatesByGroup.getOrDefault(group, List.of()).stream().map(BackupState::new).toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.server.storage.backup.BackupState;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
@@ -25,11 +26,6 @@ import org.jspecify.annotations.Nullable;
 public interface RecoveryAccess extends GroupScanner.PageReader {
   /** Consecutive proven blocks through {@code lastSequence}; none if they are pruned. */
   record Page(List<StreamBlock> blocks, long lastSequence) {}
-
-  /** The unverified results in a backup. */
-  interface SavedResults {
-    @Nullable BlockResults findResults(long sequence) throws IOException;
-  }
 
   /** Returns a verifier with the operator's keyring. */
   CertificateVerifier getVerifier();
@@ -90,7 +86,7 @@ public interface RecoveryAccess extends GroupScanner.PageReader {
   List<Principal> listConsumersWithKeys() throws IOException;
 
   /** Lists the backups of {@code group} that the operator has supplied. */
-  default List<SavedResults> listBackups(int group) {
+  default List<BackupState> listBackups(int group) {
     return List.of();
   }
 

@@ -203,6 +203,10 @@ final class RecoveryScanner {
       Optional.ofNullable(decisions.get(vote.getDecision()))
           .map(decision -> decision.attempts.get(vote.getAttemptId()))
           .ifPresent(open -> open.addVote(group, vote));
+    } else if (result.getRestore().hasReinstatedState()) {
+      for (Result saved : SavedRecord.listResults(result.getRestore().getReinstatedState())) {
+        addResult(source, group, saved);
+      }
     } else if (result.getRestore().hasRecordedMissingPart()) {
       addMissingPart(group, result.getRestore().getRecordedMissingPart());
     } else if (result.getZoneMove().hasRecordedCommits()) {

@@ -167,7 +167,7 @@ final class RecoverySources {
         && chain.getContiguousSequence() < keptSequence) {
       report.addIncomplete(
           new RecoverySource("a backup of group=" + group),
-          "the group has restarted empty, and no source has the blocks through sequence=%d, which an earlier restore has kept. Pass a backup that has not pruned them with --backup, or restore from one that is not cut back"
+          "the group has restarted empty, and no source has the blocks through sequence=%d, which an earlier restore has kept. Pass the backup that `restore` has cut back with --backup, or restore from one that is not cut back"
               .formatted(keptSequence),
           Waiver.ofBackup(group));
     }

@@ -1,5 +1,16 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.server.storage.backup.BackupState;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import dev.fenceline.protocol.wire.DecisionKey;
+import org.jspecify.annotations.Nullable;
+import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.ResultOrigin;
+import dev.fenceline.protocol.wire.StatePage;
+import dev.fenceline.protocol.wire.StateRecords;
+import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.ZoneDecision;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.crypto.Digests;
@@ -15,33 +26,41 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The results in a backup whose state is unusable, because an earlier restore has dropped its
- * checkpoint. Their receipts lead from the current restore point to the earlier one, whose hash is
- * in a signed plan, so they need no proof.
+ * What a backup has up to the restore point of an earlier restore that has dropped its checkpoint.
+ * Its receipts lead to that point, whose hash is in a signed plan, so they need no proof.
  *
  * @param start the current restore
  * @param end the earlier restore, which has kept more
+ * @param state replaces the first blocks, if the backup has pruned them
  */
-record SavedRecord(RecoveryAccess.SavedResults backup, Restore start, Restore end) {
+record SavedRecord(BackupState backup, Restore start, Restore end, BackupState.@Nullable Rewound state) {
   /** Returns the longest record in the operator's backups of which no plan has dropped a block. */
   static Optional<SavedRecord> findRecord(
       RecoveryAccess access, Receipt head, EarlierRecoveries earlier) throws IOException {
     Restore start = Restores.getLastRestore(head);
-    List<Restore> ends =
+    List<GroupPlan> plans =
         earlier.plans.stream()
             .flatMap(plan -> plan.getGroupsList().stream())
             .filter(plan -> plan.getGroup() == head.getGroup())
-            .map(GroupPlan::getRestore)
-            .filter(restore -> restore.getKeptSequence() > start.getKeptSequence())
-            .sorted(Comparator.comparingLong(Restore::getKeptSequence).reversed())
+            .filter(plan -> plan.getRestore().getKeptSequence() > start.getKeptSequence())
+            .sorted(Comparator.comparingLong(plan -> -plan.getRestore().getKeptSequence()))
             .toList();
-    for (Restore end : ends) {
-      for (RecoveryAccess.SavedResults backup : access.listBackups(head.getGroup())) {
-        var record = new SavedRecord(backup, start, end);
+    for (GroupPlan plan : plans) {
+      for (BackupState backup : access.listBackups(head.getGroup())) {
+        long prunedSequence = backup.getPrunedSequence();
+        boolean needsState =
+            start.getKeptSequence() == 0
+                && prunedSequence > 0
+                && prunedSequence <= plan.getRestore().getKeptSequence();
+        var record =
+            new SavedRecord(
+                backup,
+                start,
+                plan.getRestore(),
+                needsState ? backup.rewindState(access.getVerifier(), plan) : null);
         try {
-          Receipt last = record.visitBlocks(_ -> {});
-          if (!earlier.isDropped(
-              head.getGroup(), Restores.getRestartEpoch(last), LedgerHistory.describeBlock(last))) {
+          ResultOrigin last = record.visitResults(_ -> {});
+          if (!earlier.isDropped(head.getGroup(), last.getRestartEpoch(), last)) {
             return Optional.of(record);
           }
         } catch (IncompleteRecordException _) {
@@ -52,18 +71,100 @@ record SavedRecord(RecoveryAccess.SavedResults backup, Restore start, Restore en
     return Optional.empty();
   }
 
-  /** Returns the last receipt. The visited blocks are verified only once this has returned. */
-  Receipt visitBlocks(LedgerHistory.Visitor visitor) throws IOException {
-    ByteString hash = start.getKeptReceiptHash();
-    Receipt receipt = Receipt.getDefaultInstance();
-    for (long sequence = start.getKeptSequence() + 1;
+  /** Lists the outcomes and the parts in {@code page}, as the results that had recorded them. */
+  static List<Result> listResults(StatePage page) {
+    StateRecords records = parseRecords(page);
+    List<Result> results = new ArrayList<>();
+    for (ZoneDecision record : records.getCopied().getDecisionsList()) {
+      if (record.hasOriginal()) {
+        results.add(createVerdict(record.getDecision(), record.getOriginal()));
+      }
+      if (record.hasCompensation()) {
+        results.add(
+            createVerdict(Restores.getCompensation(record.getDecision()), record.getCompensation()));
+      }
+    }
+    records.getPartsList().stream()
+        .filter(part -> !part.getPart().isEmpty())
+        .forEach(part -> results.add(Result.newBuilder().setApplied(part).build()));
+    return results;
+  }
+
+  static StateRecords parseRecords(StatePage page) {
+    try {
+      return StateRecords.parseFrom(page.getRecords());
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalArgumentException("malformed state page: index=" + page.getIndex(), exception);
+    }
+  }
+
+  private static Result createVerdict(DecisionKey decision, ZoneDecision.Outcome outcome) {
+    return Result.newBuilder()
+        .setVerdict(
+            Verdict.newBuilder()
+                .setDecision(decision)
+                .setOutcome(outcome.getOutcome())
+                .setIsLate(outcome.getIsLate()))
+        .build();
+  }
+
+  /** Each page of {@link #state} is a block without a receipt. */
+  void visitBlocks(LedgerHistory.Visitor visitor) throws IOException {
+    if (state != null) {
+      ResultOrigin origin = describeBase();
+      state.visitPages(
+          page -> {
+            Result.Builder result = Result.newBuilder();
+            result.getRestoreBuilder().setReinstatedState(page);
+            visitor.visitBlock(
+                new LedgerHistory.RecordedBlock(
+                    Receipt.getDefaultInstance(),
+                    origin,
+                    List.of(result.build()),
+                    /* receiptHash= */ null,
+                    /* isLost= */ true,
+                    /* isContiguous= */ true));
+          });
+    }
+    visitResults(visitor);
+  }
+
+  private long getBaseSequence() {
+    return state == null ? start.getKeptSequence() : state.getSequence();
+  }
+
+  /** The block before the first visited one may be pruned, so its successor bounds its epoch. */
+  private ResultOrigin describeBase() throws IOException {
+    return LedgerHistory.describeBlock(readReceipt(getBaseSequence() + 1)).toBuilder()
+        .setSequence(getBaseSequence())
+        .build();
+  }
+
+  private Receipt readReceipt(long sequence) throws IOException {
+    return Receipt.parseFrom(readBlock(sequence).getReceipt());
+  }
+
+  private BlockResults readBlock(long sequence) throws IOException {
+    BlockResults block = backup.findResults(sequence);
+    if (block == null) {
+      throw new IncompleteRecordException("the backup lacks sequence=" + sequence);
+    }
+    return block;
+  }
+
+  /** Returns the last block. The visited blocks are verified only once this has returned. */
+  private ResultOrigin visitResults(LedgerHistory.Visitor visitor) throws IOException {
+    ByteString hash =
+        state == null
+            ? start.getKeptReceiptHash()
+            : readReceipt(getBaseSequence() + 1).getParentReceiptHash();
+    ResultOrigin last = describeBase();
+    for (long sequence = getBaseSequence() + 1;
         sequence <= end.getKeptSequence();
         sequence++) {
-      BlockResults block = backup.findResults(sequence);
-      if (block == null) {
-        throw new IncompleteRecordException("the backup has pruned sequence=" + sequence);
-      }
-      receipt = Receipt.parseFrom(block.getReceipt());
+      BlockResults block = readBlock(sequence);
+      Receipt receipt = Receipt.parseFrom(block.getReceipt());
+      last = LedgerHistory.describeBlock(receipt);
       if (!receipt.getParentReceiptHash().equals(hash)
           || !new MerkleTree(block.getResultsList()).getRoot().equals(receipt.getResultsRoot())) {
         throw new IncompleteRecordException("the backup has another block at sequence=" + sequence);
@@ -72,7 +173,7 @@ record SavedRecord(RecoveryAccess.SavedResults backup, Restore start, Restore en
       visitor.visitBlock(
           new LedgerHistory.RecordedBlock(
               receipt,
-              LedgerHistory.describeBlock(receipt),
+              last,
               block.getResultsList().stream().map(StreamBlock::parseResult).toList(),
               hash,
               /* isLost= */ true,
@@ -81,6 +182,6 @@ record SavedRecord(RecoveryAccess.SavedResults backup, Restore start, Restore en
     if (!hash.equals(end.getKeptReceiptHash())) {
       throw new IncompleteRecordException("the backup does not lead to the signed restore point");
     }
-    return receipt;
+    return last;
   }
 }

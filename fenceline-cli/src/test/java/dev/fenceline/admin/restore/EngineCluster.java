@@ -1,5 +1,6 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.server.storage.backup.BackupState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -105,7 +106,7 @@ class EngineCluster implements RecoveryAccess {
   boolean acceptsLosses;
 
   /** The backups of group 0 that the operator supplies. */
-  final List<SavedResults> backups = new ArrayList<>();
+  final List<BackupState> backups = new ArrayList<>();
 
   Set<Integer> forkedGroups = Set.of();
   Set<Integer> excludedGroups = Set.of();
@@ -207,6 +208,13 @@ class EngineCluster implements RecoveryAccess {
             group,
             RestoreRequest.newBuilder().setInspect(RestoreInspection.getDefaultInstance()).build())
         .join();
+  }
+
+  /** Returns the group, whose store then has all of its blocks. */
+  EngineGroup storeCheckpoint(int group) {
+    timeMs += 100;
+    appendBlock(group);
+    return groups.get(group);
   }
 
   MembershipLog getLog() {
@@ -371,7 +379,7 @@ class EngineCluster implements RecoveryAccess {
   }
 
   @Override
-  public List<SavedResults> listBackups(int group) {
+  public List<BackupState> listBackups(int group) {
     return group == 0 ? backups : List.of();
   }
 

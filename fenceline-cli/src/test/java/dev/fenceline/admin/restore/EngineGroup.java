@@ -1,5 +1,7 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.server.storage.backup.BackupState;
+import dev.fenceline.engine.state.StateReader;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.doubles.DigestKeyring;
@@ -76,8 +78,9 @@ final class EngineGroup {
     return restored;
   }
 
-  BlockResults findResults(long sequence) {
-    return sequence > blocks.size() ? null : blocks.get((int) sequence - 1);
+  /** Returns the rows of the last checkpoint. */
+  BackupState getBackup() {
+    return new BackupState(store);
   }
 
   boolean isSuspended() {

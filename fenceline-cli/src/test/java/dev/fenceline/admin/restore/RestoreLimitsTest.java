@@ -72,10 +72,10 @@ class RestoreLimitsTest extends RecoveryTestBase {
   void keepsAnUnrecordedCommitOfABackupWithADroppedCheckpoint() throws IOException {
     Planner.Run kept = planner.commitEffects(0, false, Planner.createLine(0));
     Planner.Run dropped = planner.commitEffects(0, false, Planner.createLine(0));
-    EngineGroup original = cluster.groups.get(0);
+    EngineGroup original = cluster.storeCheckpoint(0);
     cluster.restoreGroup(original, 1);
     resumeGroups(List.of());
-    cluster.backups.add(original::findResults);
+    cluster.backups.add(original.getBackup());
 
     // The second time, the latest restore has kept no block, and only its plan has them.
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
@@ -89,38 +89,16 @@ class RestoreLimitsTest extends RecoveryTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A state cannot be rewound, and no source has the pruned results",
-      withExceptions = AssertionError.class)
-  void keepsAnUnrecordedCommitOfAPrunedBackupWithADroppedCheckpoint() throws IOException {
-    requireCommit(planner.commitEffects(0, false, Planner.createLine(0)));
-    requireCommit(planner.commitEffects(0, false, Planner.createLine(0)));
-    EngineGroup original = cluster.groups.get(0);
-    cluster.restoreGroup(original, 1);
-    acceptOrThrow(Set.of());
-    cluster.backups.add(sequence -> sequence == 1 ? null : original.findResults(sequence));
-
-    restoreCutBackup(original, 2);
-    acceptOrThrow(Set.of());
-
-    long balance = readBalance(0);
-    if (balance > 1) {
-      throw new IllegalStateException("the dropped commit has applied: balance=" + balance);
-    }
-    assertThat(balance).isOne();
-  }
-
-  @Test
   void asksForTheBackupIfTheRecordIsIncomplete() throws IOException {
     planner.commitEffects(0, false, Planner.createLine(0));
-    EngineGroup original = cluster.groups.get(0);
+    EngineGroup original = cluster.storeCheckpoint(0);
     cluster.restoreGroup(original, 1);
     resumeGroups(List.of());
     cluster.isLedgerRemoved = true;
     cluster.restoreGroup(original, 0);
 
     assertRefused(List.of(), "0:backup");
-    cluster.backups.add(original::findResults);
+    cluster.backups.add(original.getBackup());
     assertThat(cluster.acceptRestores(directory, List.of()).summary()).doesNotContain("0:backup");
   }
 
@@ -131,9 +109,10 @@ class RestoreLimitsTest extends RecoveryTestBase {
     planner.commitEffects(0, false, Planner.createLine(0));
     EngineGroup original = cluster.groups.set(0, rival);
     planner.commitEffects(0, false, Planner.createLine(0));
+    cluster.storeCheckpoint(0);
     cluster.restoreGroup(original, 1);
     resumeGroups(List.of());
-    cluster.backups.add(rival::findResults);
+    cluster.backups.add(rival.getBackup());
 
     restoreCutBackup(original, 2);
     resumeGroups(List.of());

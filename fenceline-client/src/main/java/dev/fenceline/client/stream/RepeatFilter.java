@@ -1,5 +1,7 @@
 package dev.fenceline.client.stream;
 
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.config.Membership;
@@ -53,8 +55,27 @@ final class RepeatFilter {
     return position;
   }
 
+  /** The effects in a state that a restore has imported are in no block. */
+  private void checkImportedState(StreamBlock block) {
+    Receipt receipt = block.receipt();
+    for (ByteString result : block.results()) {
+      RestoreAnswer answer = StreamBlock.parseResult(result).getRestore();
+      if (answer.hasReinstatedState()
+          && (rebase == null || !rebase.isProcessed(receipt, answer.getReinstatedState()))) {
+        throw new DeliveryException(
+            DeliveryException.Code.POSITION_PRUNED,
+            receipt.getGroup(),
+            "the group was restored from a backup that had pruned the blocks after position "
+                + position);
+      }
+    }
+  }
+
   private VerifiedBlock markBlock(StreamBlock block) {
     Receipt receipt = block.receipt();
+    if (receipt.getIsSuspended()) {
+      checkImportedState(block);
+    }
     try {
       int index = rebase == null ? 0 : rebase.findFirstNewResult(receipt, block.results());
       if (index == Rebase.NO_NEW_RESULT) {

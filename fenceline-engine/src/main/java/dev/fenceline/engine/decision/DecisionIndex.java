@@ -1,5 +1,6 @@
 package dev.fenceline.engine.decision;
 
+import dev.fenceline.protocol.wire.Applied;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.engine.block.MessageWriter;
@@ -391,6 +392,24 @@ public final class DecisionIndex {
           commit.putVersions(writer).takeAsField(Result.APPLIED_FIELD_NUMBER));
     } else if (retention.isFutureDate(retentionStart)) {
       copies.putCopy(retentionDate, commit.lastLocation, result);
+    }
+  }
+
+  /** Records a part whose effects the resources have, although no block of this history does. */
+  public void recordCopiedPart(Applied part, long location, boolean isRemainderMissing) {
+    RowKey decisionId = DecisionIds.createDecisionId(part.getDecision());
+    appendFields(
+        decisionId,
+        DecisionRow.newBuilder()
+            .addAppliedLocations(location)
+            .setIsPartMissing(isRemainderMissing)
+            .build()
+            .toByteArray());
+    if (!part.getPart().isEmpty()) {
+      copies.putCopy(
+          findRetentionDate(decisionId),
+          location,
+          Result.newBuilder().setApplied(part).build().toByteArray());
     }
   }
 

@@ -69,16 +69,28 @@ public final class DecisionTransfer {
         .toList();
   }
 
+  /** Lists the rows from {@code fromKey} on, of any zone. */
+  public List<Entry> listNamedRows(byte[] fromKey, int limit) {
+    return listNamedRows(
+        KeySpace.NAMED_DECISION.createKey(0),
+        KeySpace.NAMED_DECISION.createEndKey(),
+        fromKey,
+        limit);
+  }
+
   /** Lists the rows from {@code fromKey} on. For all zones of a terminal, it lists every row. */
   public List<Entry> listNamedRows(ZoneMove move, byte[] fromKey, int limit) {
-    byte[] firstKey = KeySpace.NAMED_DECISION.createKey(0);
-    byte[] endKey = KeySpace.NAMED_DECISION.createEndKey();
-    if (!move.selectsAllZones()) {
-      DecisionKey home = DecisionKey.newBuilder().setHome(move.selector()).build();
-      firstKey = DecisionIds.createNameKey(DecisionIds.createDecisionId(home)).getBytes();
-      endKey = Arrays.copyOf(firstKey, firstKey.length + 1);
-      endKey[firstKey.length] = (byte) 0xff;
+    if (move.selectsAllZones()) {
+      return listNamedRows(fromKey, limit);
     }
+    DecisionKey home = DecisionKey.newBuilder().setHome(move.selector()).build();
+    byte[] firstKey = DecisionIds.createNameKey(DecisionIds.createDecisionId(home)).getBytes();
+    byte[] endKey = Arrays.copyOf(firstKey, firstKey.length + 1);
+    endKey[firstKey.length] = (byte) 0xff;
+    return listNamedRows(firstKey, endKey, fromKey, limit);
+  }
+
+  private List<Entry> listNamedRows(byte[] firstKey, byte[] endKey, byte[] fromKey, int limit) {
     namedRows.flushRows();
     List<Entry> entries = new ArrayList<>();
     rows.readPage(selectHigher(fromKey, firstKey), endKey, limit)
@@ -96,6 +108,17 @@ public final class DecisionTransfer {
   /** Returns null if {@code row} has no outcome. */
   public static @Nullable ZoneDecision createRecord(
       DecisionKey decision, NamedDecisionRow row, int group) {
+    ZoneDecision.Builder record = describeRow(decision, row, group);
+    return isClosed(record) ? record.build() : null;
+  }
+
+  /** Returns whether {@code record} has an outcome, or declares that it is lost. */
+  public static boolean isClosed(ZoneDecision.Builder record) {
+    return record.hasOriginal() || record.hasCompensation() || record.getIsOutcomeLost();
+  }
+
+  public static ZoneDecision.Builder describeRow(
+      DecisionKey decision, NamedDecisionRow row, int group) {
     ZoneDecision.Builder record = ZoneDecision.newBuilder().setDecision(decision);
     findOutcome(row.getDecision(), group).ifPresent(record::setOriginal);
     findOutcome(row.getCompensation(), group).ifPresent(record::setCompensation);
@@ -105,10 +128,7 @@ public final class DecisionTransfer {
     if (row.hasGuaranteedLeaseEnd()) {
       record.setGuaranteedLeaseEnd(row.getGuaranteedLeaseEnd());
     }
-    record.setIsOutcomeLost(DecisionIndex.parseRow(row.getDecision()).getIsOutcomeLost());
-    return record.hasOriginal() || record.hasCompensation() || record.getIsOutcomeLost()
-        ? record.build()
-        : null;
+    return record.setIsOutcomeLost(DecisionIndex.parseRow(row.getDecision()).getIsOutcomeLost());
   }
 
   /** Adds the outcomes to whatever this group has recorded as a participant or an earlier home. */

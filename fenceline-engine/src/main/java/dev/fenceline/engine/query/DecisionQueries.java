@@ -1,5 +1,6 @@
 package dev.fenceline.engine.query;
 
+import dev.fenceline.engine.retention.AppliedCopies;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.BlockBudget;
 import dev.fenceline.engine.decision.DecisionIndex;
@@ -148,7 +149,7 @@ final class DecisionQueries {
       if (applied == null) {
         throw createPrunedRefusal(decision);
       }
-      merged = merged == null ? applied : mergeApplied(merged, applied);
+      merged = merged == null ? applied : AppliedCopies.mergeApplied(merged, applied);
       // A copy of a part's third or later result has only the versions.
       ByteString part =
           (state.rules.locatesResourcesInVersionCopies() ? merged : applied).getPart();
@@ -202,22 +203,6 @@ final class DecisionQueries {
       }
     }
     return false;
-  }
-
-  private static Applied mergeApplied(Applied first, Applied second) {
-    Applied.Builder merged = first.toBuilder().clearVersions().clearReleasedLeaseEnds();
-    Iterator<Long> firstEnds = first.getReleasedLeaseEndsList().iterator();
-    Iterator<Long> secondEnds = second.getReleasedLeaseEndsList().iterator();
-    for (EffectCursor cursor = new EffectCursor(first.getPart().toByteArray());
-        cursor.advance(); ) {
-      boolean isInFirst = first.getVersions(cursor.getIndex()) != 0;
-      long version = (isInFirst ? first : second).getVersions(cursor.getIndex());
-      merged.addVersions(version);
-      if (version != 0 && cursor.getOperation() == EffectCursor.RELEASE_LEASE) {
-        merged.addReleasedLeaseEnds((isInFirst ? firstEnds : secondEnds).next());
-      }
-    }
-    return merged.build();
   }
 
   private DecisionRow readDecision(DecisionKey decision) throws RefusalException {

@@ -47,6 +47,10 @@ final class HistoryQueries {
     long firstVersion = resource.history.findFirstVersion(state.retention.getPrunedSequence());
     long fromVersion = Math.max(query.getFromVersion(), 1);
     VersionGap gap = resource.history.findGap(fromVersion);
+    if (gap != null && state.ownership.getShardMap().listMoves(query.getResource()).isEmpty()) {
+      // A restore has imported the state after those versions, which were pruned.
+      gap = null;
+    }
     long endVersion =
         gap == null ? resource.version + 1 : Math.max(fromVersion, gap.getFirstVersion());
     long version = Math.min(Math.max(fromVersion, firstVersion), endVersion);

@@ -146,7 +146,13 @@ public final class ResolvedEffect {
 
   /** Returns whether the effect has an origin. A blocked window counts as a lease here. */
   boolean isLeaseEffect() {
-    return isAcquire() || isRelease() || operation >= EffectCursor.BLOCK_RESOURCE;
+    return isLeaseEffect(operation);
+  }
+
+  public static boolean isLeaseEffect(int operation) {
+    return operation == EffectCursor.ACQUIRE_LEASE
+        || operation == EffectCursor.RELEASE_LEASE
+        || operation >= EffectCursor.BLOCK_RESOURCE;
   }
 
   public boolean isWrite() {

@@ -244,6 +244,13 @@ public final class RestoreRequests {
         state.ownership.checkCertifier(request.getMarkLostOutcome(), state.group);
         state.decisions.markOutcomeLost(DecisionIds.createDecisionId(request.getMarkLostOutcome()));
       }
+      case REINSTATE_STATE -> {
+        RestoreAnswer.Builder answer = RestoreAnswer.newBuilder();
+        if (new StateImport(state).importPage(request.getReinstateState())) {
+          answer.setReinstatedState(request.getReinstateState());
+        }
+        return encodeAnswer(request, answer);
+      }
       case RECORD_HEADS -> {
         return encodeAnswer(
             request,

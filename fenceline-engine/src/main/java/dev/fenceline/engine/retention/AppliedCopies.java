@@ -1,5 +1,8 @@
 package dev.fenceline.engine.retention;
 
+import dev.fenceline.protocol.effect.EffectCursor;
+import java.util.Iterator;
+import java.util.List;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
@@ -47,12 +50,46 @@ public final class AppliedCopies {
     if (copy != null) {
       return KeySpace.parseRow(Result.parser(), copy).getApplied();
     }
-    if (Outbox.getSequence(location) <= retention.getPrunedSequence()) {
+    if (location < 0 || Outbox.getSequence(location) <= retention.getPrunedSequence()) {
       return null;
     }
     Outbox.LocatedResult result = outbox.readApplied(location);
     onBlockRead.accept(result.blockByteCount());
     return result.applied();
+  }
+
+  /** Returns the results of one part as one, or null if any is pruned. */
+  public @Nullable Applied findMergedApplied(long date, long retentionDate, List<Long> locations) {
+    Applied merged = null;
+    for (long location : locations) {
+      Applied applied = findApplied(date, retentionDate, location, _ -> {});
+      if (applied == null) {
+        return null;
+      }
+      merged = merged == null ? applied : mergeApplied(merged, applied);
+    }
+    return merged;
+  }
+
+  /** Returns a negative location, for a result that is in no block. */
+  public static long createCopyLocation(long pageIndex, int index) {
+    return Long.MIN_VALUE | Outbox.createLocation(pageIndex, index);
+  }
+
+  public static Applied mergeApplied(Applied first, Applied second) {
+    Applied.Builder merged = first.toBuilder().clearVersions().clearReleasedLeaseEnds();
+    Iterator<Long> firstEnds = first.getReleasedLeaseEndsList().iterator();
+    Iterator<Long> secondEnds = second.getReleasedLeaseEndsList().iterator();
+    for (EffectCursor cursor = new EffectCursor(first.getPart().toByteArray());
+        cursor.advance(); ) {
+      boolean isInFirst = first.getVersions(cursor.getIndex()) != 0;
+      long version = (isInFirst ? first : second).getVersions(cursor.getIndex());
+      merged.addVersions(version);
+      if (version != 0 && cursor.getOperation() == EffectCursor.RELEASE_LEASE) {
+        merged.addReleasedLeaseEnds((isInFirst ? firstEnds : secondEnds).next());
+      }
+    }
+    return merged.build();
   }
 
   private static RowKey createKey(long retentionDate, long location) {

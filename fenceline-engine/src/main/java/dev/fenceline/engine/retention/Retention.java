@@ -308,6 +308,11 @@ public final class Retention {
     return prunedBeforeDate;
   }
 
+  /** Adopts the limit of a backup, whose rows the group imports. */
+  public void raisePrunedBeforeDate(long date) {
+    prunedBeforeDate = Math.max(prunedBeforeDate, date);
+  }
+
   public long getPrunedSequence() {
     return prunedSequence;
   }

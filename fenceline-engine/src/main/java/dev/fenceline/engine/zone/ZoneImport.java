@@ -1,5 +1,6 @@
 package dev.fenceline.engine.zone;
 
+import java.util.function.Predicate;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.export.ZoneWalk;
@@ -26,7 +27,7 @@ import dev.fenceline.protocol.wire.ZoneResource;
 import java.util.List;
 
 /** Changes a copy of a zone that the group does not serve: it applies pages, and deletes them. */
-final class ZoneImport {
+public final class ZoneImport {
   private final GroupState state;
   private final ZoneMove move;
 
@@ -39,7 +40,7 @@ final class ZoneImport {
   void applyPage(ZonePage page) throws RefusalException {
     ZoneRecords records = parseRecords(page);
     state.redoLog.requireFlush();
-    records.getResourcesList().forEach(this::applyResource);
+    records.getResourcesList().forEach(record -> applyResource(state, record));
     for (ZoneDecision record : records.getDecisionsList()) {
       state.decisions.transfer.mergeRecord(record, move.id(), state.group);
     }
@@ -56,18 +57,7 @@ final class ZoneImport {
   private ZoneRecords parseRecords(ZonePage page) throws RefusalException {
     try {
       ZoneRecords records = ZoneRecords.parseFrom(page.getRecords());
-      for (ZoneResource record : records.getResourcesList()) {
-        state.authorizer.checkResource(record.getResource());
-        checkRecord(
-            record.getResource(),
-            record.getVersion() >= 0
-                && record.getLeasesList().stream().allMatch(ZoneImport::isValid)
-                && record.getBlockedWindowsList().stream().allMatch(ZoneImport::isValid));
-      }
-      for (ZoneDecision record : records.getDecisionsList()) {
-        state.authorizer.checkDecision(record.getDecision());
-        checkRecord(record.getDecision().getHome(), !record.getDecision().getIsCompensation());
-      }
+      checkRecords(state, records, name -> state.ownership.getShardMap().isMovedBy(name, move));
       return records;
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
       throw new RefusalException(
@@ -82,13 +72,34 @@ final class ZoneImport {
     return lease.getStart() < lease.getEnd() && lease.getHolder().size() <= Limits.MAX_NAME_BYTES;
   }
 
-  private void checkRecord(String name, boolean isWellFormed) {
-    if (!isWellFormed || !state.ownership.getShardMap().isMovedBy(name, move)) {
+  /** Throws unless each record is well formed, and its resource or home is expected. */
+  public static void checkRecords(
+      GroupState state, ZoneRecords records, Predicate<String> isExpected) throws RefusalException {
+    for (ZoneResource record : records.getResourcesList()) {
+      state.authorizer.checkResource(record.getResource());
+      checkRecord(
+          record.getResource(),
+          isExpected.test(record.getResource())
+              && record.getVersion() >= 0
+              && record.getLeasesList().stream().allMatch(ZoneImport::isValid)
+              && record.getBlockedWindowsList().stream().allMatch(ZoneImport::isValid));
+    }
+    for (ZoneDecision record : records.getDecisionsList()) {
+      DecisionKey decision = record.getDecision();
+      state.authorizer.checkDecision(decision);
+      checkRecord(
+          decision.getHome(), !decision.getIsCompensation() && isExpected.test(decision.getHome()));
+    }
+  }
+
+  private static void checkRecord(String name, boolean isValid) {
+    if (!isValid) {
       throw new InvalidInputException(ReasonCode.ZONE_RECORD_INVALID, name);
     }
   }
 
-  private void applyResource(ZoneResource record) {
+  /** Requires a flush of the redo log. */
+  public static void applyResource(GroupState state, ZoneResource record) {
     Resource resource = state.resources.getResource(record.getResource());
     // With a version, a resource that has only a queued commit is listed, and so can be cleared.
     state.resources.adoptVersion(resource, Math.max(1, record.getVersion()));

@@ -1,5 +1,6 @@
 package dev.fenceline.protocol.restore;
 
+import dev.fenceline.protocol.wire.StatePage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -68,6 +69,13 @@ public final class Rebase {
       throw createDivergence(receipt);
     }
     return NO_NEW_RESULT;
+  }
+
+  /** Returns whether the consumer has every effect in {@code page}, which is in that block. */
+  public boolean isProcessed(Receipt receipt, StatePage page) {
+    ResultOrigin origin = findOrigin(page.getOriginsList());
+    return Restores.getRestartEpoch(receipt) <= epoch
+        || (origin != null && origin.getSequence() <= sequence);
   }
 
   private boolean isProcessed(Receipt receipt, Applied applied) throws DivergenceException {

@@ -126,12 +126,6 @@ public final class ReadOnlyState implements StateReader, AutoCloseable {
     }
   }
 
-  /** Returns the results of the block with {@code sequence}, unless they are pruned. */
-  public @Nullable BlockResults findResults(long sequence) throws IOException {
-    byte[] row = get(StateReader.createSequenceKey(OUTBOX_SPACE, sequence));
-    return row == null ? null : BlockResults.parseFrom(row);
-  }
-
   @Override
   public byte @Nullable [] get(byte[] key) {
     try {

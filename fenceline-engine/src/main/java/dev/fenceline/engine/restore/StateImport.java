@@ -1,0 +1,111 @@
+package dev.fenceline.engine.restore;
+
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.engine.retention.AppliedCopies;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.engine.group.GroupState;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.Reason;
+import dev.fenceline.protocol.wire.ReasonCode;
+import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.wire.RestoreProgress;
+import dev.fenceline.protocol.wire.StatePage;
+import dev.fenceline.protocol.wire.StateRecords;
+import dev.fenceline.protocol.wire.ZoneCopyState;
+import dev.fenceline.protocol.wire.ZoneCursor;
+import dev.fenceline.protocol.wire.ZoneDecision;
+import dev.fenceline.engine.zone.ZoneImport;
+import dev.fenceline.protocol.config.ZoneMove;
+/** Gives a group that has restarted empty the pages of a {@link StateExport}. */
+final class StateImport {
+  private final GroupState state;
+
+  StateImport(GroupState state) {
+    this.state = state;
+  }
+
+  /** Returns false if the group already has {@code page}. A refusal changes nothing. */
+  boolean importPage(StatePage page) throws RefusalException {
+    RestoreProgress progress = state.restores.getProgress();
+    RestoreRequests.checkArgument(
+        progress.getStatePageCount() == 0
+            ? state.resources.listing.listNames(new byte[0], new byte[0], 1).isEmpty()
+            : page.getCheckpointSequence() == progress.getStateCheckpointSequence(),
+        ReasonCode.STATE_PAGE_MISMATCH,
+        page.getCheckpointSequence());
+    if (Long.compareUnsigned(page.getIndex(), progress.getStatePageCount()) < 0) {
+      return false;
+    }
+    if (page.getIndex() != progress.getStatePageCount()) {
+      throw new RefusalException(
+          ErrorCode.UNAVAILABLE,
+          ReasonCode.IMPORT_INDEX_MISMATCH,
+          page.getIndex(),
+          progress.getStatePageCount());
+    }
+    StateRecords records = parseRecords(page);
+    state.budget.addCost(page.getRecords().size());
+    state.redoLog.requireFlush();
+    state.clock.observeTimestamp(records.getTimestamp());
+    state.retention.raisePrunedBeforeDate(records.getPrunedBeforeDate());
+    records.getActivatedMovesList().forEach(this::activateMove);
+    records.getCopied().getResourcesList().forEach(each -> ZoneImport.applyResource(state, each));
+    for (ZoneDecision decision : records.getCopied().getDecisionsList()) {
+      state.decisions.transfer.mergeRecord(decision, /* moveId= */ 0, state.group);
+    }
+    for (int index = 0; index < records.getPartsCount(); index++) {
+      Applied part = records.getParts(index);
+      state.decisions.recordCopiedPart(
+          part.toBuilder().addAllOrigins(part.getOriginsCount() == 0 ? page.getOriginsList() : List.of()).build(),
+          AppliedCopies.createCopyLocation(page.getIndex(), index),
+          records.getMissingRemaindersList().contains(part.getDecision()));
+    }
+    state
+        .restores
+        .updateProgress()
+        .setStatePageCount(page.getIndex() + 1)
+        .setStateCheckpointSequence(page.getCheckpointSequence());
+    return true;
+  }
+
+  private void activateMove(ZoneCopyState copy) {
+    for (ZoneMove move : state.ownership.getShardMap().moves()) {
+      if (move.id() == copy.getMoveId() && move.target() == state.group) {
+        state
+            .zoneMoves
+            .updateRow(move)
+            .setPageCount(copy.getSeal().getPageCount())
+            .setDigest(copy.getSeal().getDigest())
+            .setSeal(copy.getSeal())
+            .setActivationSequence(state.sequence)
+            .setClearCursor(ZoneCursor.newBuilder().setStage(ZoneCursor.Stage.COMPLETE));
+        state.updateZoneMoves();
+      }
+    }
+  }
+
+  private StateRecords parseRecords(StatePage page) throws RefusalException {
+    try {
+      StateRecords records = StateRecords.parseFrom(page.getRecords());
+      RestoreRequests.checkTimestamp(records.getTimestamp());
+      ZoneImport.checkRecords(state, records.getCopied(), _ -> true);
+      for (Applied part : records.getPartsList()) {
+        state.authorizer.checkDecision(part.getDecision());
+        RestoreRequests.checkArgument(
+            part.getPart().isEmpty()
+                || PartCodec.decodePart(part.getPart().toByteArray()).size()
+                    == part.getVersionsCount(),
+            ReasonCode.IMPORT_INCOMPLETE);
+      }
+      return records;
+    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
+      throw new RefusalException(
+          ErrorCode.INVALID_ARGUMENT,
+          ReasonCode.ZONE_PAGE_INVALID,
+          page.getIndex(),
+          Reason.fromException(exception));
+    }
+  }
+}
