@@ -1,5 +1,11 @@
 package dev.fenceline.ledger;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.wire.RemovedShard;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -65,6 +71,44 @@ public final class GroupAssignments {
     return mayBeShard
         && (config.listLedgerShards().isEmpty()
             || !GroupConfigs.listConsumers(config, group).contains(consumer.index()));
+  }
+
+  /**
+   * Lists the changes of protocol version 4 that may have taken a shard from {@code group} without a
+   * hold, since the last one that has added a shard. No group has recorded those. The log omits the
+   * first cluster file, so a consumer that no earlier change names may have been such a shard.
+   */
+  public static List<RemovedShard> listUnmarkedRemovals(ClusterConfig config, int group) {
+    List<RemovedShard> removals = new ArrayList<>();
+    Map<Integer, Boolean> wasShardByPrincipal = new HashMap<>();
+    for (SignedChange signed : config.log().listChangesAfter(0)) {
+      MembershipChange change = MembershipLog.parseChange(signed);
+      MemberChange member = change.getMember();
+      Principal consumer = Principal.decode(member.getPrincipal());
+      boolean isKeyReplacement = member.hasEntry() && !member.getRetiredPublicKey().isEmpty();
+      if (!change.hasMember() || consumer.role() != Principal.Role.CONSUMER) {
+        continue;
+      }
+      boolean isShard = isShardOf(member.getEntry(), group);
+      Boolean wasShard = wasShardByPrincipal.put(member.getPrincipal(), isShard);
+      boolean isApplication = member.hasEntry() && member.getEntry().getPort() == 0;
+      if (isKeyReplacement) {
+        continue;
+      }
+      if (isShard && !Boolean.TRUE.equals(wasShard)) {
+        removals.clear();
+      } else if (!isShard
+          && Objects.requireNonNullElse(wasShard, !isApplication)
+          && !member.getHoldsUndeliveredBlocks()
+          && config.log().truncateTo(change.getGeneration()).getProtocolVersion() == ProtocolVersion.V4) {
+        removals.add(
+            RemovedShard.newBuilder()
+                .setConsumer(consumer.index())
+                .setGeneration(change.getGeneration())
+                .build());
+      }
+    }
+    return removals;
   }
 
   private static boolean isShardOf(MemberEntry entry, int group) {

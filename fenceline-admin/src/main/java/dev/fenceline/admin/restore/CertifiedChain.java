@@ -1,5 +1,8 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.ledger.GroupAssignments;
+import dev.fenceline.protocol.wire.RestoreProgress;
+import java.util.stream.Stream;
 import dev.fenceline.protocol.wire.StatePage;
 import dev.fenceline.protocol.wire.ZoneCopyState;
 import com.google.protobuf.ByteString;
@@ -147,7 +150,12 @@ final class CertifiedChain {
 
   /** Lists the removed shards whose removal the record does not reach. */
   List<RemovedShard> listUncoveredShards() {
-    return head.answer().getProgress().getRemovedShardsList().stream()
+    RestoreProgress progress = head.answer().getProgress();
+    return Stream.concat(
+            progress.getRemovedShardsList().stream(),
+            progress.getHasVersion5Backup() || !records.hasRecord()
+                ? Stream.empty()
+                : GroupAssignments.listUnmarkedRemovals(session.getConfig(), head.getGroup()).stream())
         .filter(removed -> removed.getGeneration() > recordedGeneration)
         .toList();
   }
@@ -342,7 +350,7 @@ final class CertifiedChain {
             ZoneMoveStatus zoneMove = result.getZoneMove();
             if (zoneMove.hasImportedPage() || zoneMove.getPhase() == ZoneMovePhase.ZONE_ACTIVE) {
               flushSteps(steps);
-              zones.repeatStep(zoneMove);
+              zones.repeatStep(zoneMove, block.origin());
             }
             addSteps(block.origin(), result, steps);
             if (result.getRestore().hasReinstatedState()) {

@@ -1,5 +1,9 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreInspection;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.wire.Receipt;
@@ -18,7 +22,39 @@ public final class GroupScanner {
     void visitResult(Result result) throws IOException;
   }
 
+  /** Has one group order an inspection, and returns the certificate of its answer. */
+  public interface Inspector {
+    Certificate inspectGroup(RestoreInspection.Builder inspection) throws IOException;
+  }
+
   private GroupScanner() {}
+
+  /**
+   * Visits the results that a group retains beyond their blocks, and returns the receipt of its last
+   * answer. It must follow the scan of the blocks, since pruning continues.
+   */
+  public static Receipt scanRetainedResults(Inspector inspector, ResultVisitor visitor)
+      throws IOException {
+    RestoreInspection.Builder inspection =
+        RestoreInspection.newBuilder()
+            .setAfterTimestamp(Long.MAX_VALUE)
+            .setRetainedKey(ByteString.EMPTY);
+    while (true) {
+      var reply = VoteCertificates.parseAnyFormat(inspector.inspectGroup(inspection));
+      RestoreAnswer answer = reply.result().getRestore();
+      for (ByteString bytes : answer.getRetainedResultsList()) {
+        Result result = StreamBlock.parseResult(bytes);
+        // A copy of a part's third or later result has only the versions.
+        if (!result.hasApplied() || result.getApplied().hasDecision()) {
+          visitor.visitResult(result);
+        }
+      }
+      if (answer.getNextRetainedKey().isEmpty()) {
+        return reply.receipt();
+      }
+      inspection.setRetainedKey(answer.getNextRetainedKey());
+    }
+  }
 
   /** Visits every retained result after {@code afterSequence}, at least up to {@code head}. */
   static void scanResults(

@@ -51,6 +51,14 @@ final class MovedZones {
                 .anyMatch(restore -> restore.getGroup() == group && isSealLost(restore, seal)));
   }
 
+  /** Returns whether {@code recovery} lacks the names of a move that has followed a commit. */
+  static boolean hasUnnamedMove(
+      MembershipLog log, RecoveryRecord recovery, int group, long commitTimestamp) {
+    return !listSelectors(
+            log, group, commitTimestamp, (move, _) -> !recovery.getNamedMoveIdsList().contains(move.id()))
+        .isEmpty();
+  }
+
   private static boolean isSealLost(AcceptedRestore restore, ZoneSeal seal) {
     return seal.getEpoch() < restore.getRestartEpoch()
         && seal.getSequence() > restore.getKeptSequence();

@@ -36,8 +36,8 @@ final class PlanExecution {
     this.heads = heads;
   }
 
-  /** Does everything but resume the groups, and returns what has become of each missing part. */
-  List<PartStatus> applyPlan() throws IOException {
+  /** Imports the outcomes, marks the missing parts and ends the reservations. */
+  void applyOutcomes() throws IOException {
     List<GroupPlan> groups = listUnfinishedGroups();
     for (int group : heads.keySet()) {
       session.access.awaitMembership(group);
@@ -64,6 +64,10 @@ final class PlanExecution {
               .toList());
       settleCommits(group);
     }
+  }
+
+  /** Returns what has become of each missing part. */
+  List<PartStatus> commitRepairs() throws IOException {
     List<PartStatus> statuses = new ArrayList<>();
     for (GroupPlan group : plan.getGroupsList()) {
       var repairs = new Repairs(session, getHead(group));

@@ -1,5 +1,8 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.restore.MovedParts;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.restore.RepairIds;
@@ -177,6 +180,10 @@ final class RecoveryPlanner {
                     selectors.addAll(MovedZones.listSelectors(log, group, timestamp, knownPart)));
       }
       missing.addAllMovedSelectors(selectors);
+      if (planned.missing().hasMovedEffects()
+          && selectors.size() == planned.missing().getMovedSelectorsCount()) {
+        missing.setMovedEffects(planned.missing().getMovedEffects());
+      }
       if (planned.missing().hasRepair()) {
         missing.setRepair(planned.missing().getRepair());
       }
@@ -194,6 +201,7 @@ final class RecoveryPlanner {
     } else if (!state.getIsPartMissing()) {
       missing.addAllMovedSelectors(
           MovedZones.listSelectors(log, group, outcome.getCommitTimestamp(), part));
+      findMovedEffects(decision, group, outcome.getCommitTimestamp()).ifPresent(missing::setMovedEffects);
       if (suspended.allowsRepairs()
           && outcome.getCommitTimestamp() > suspended.keptTimestamp()
           && !decision.key.getIsCompensation()) {
@@ -205,6 +213,18 @@ final class RecoveryPlanner {
     return isCompensated(decision) || RepairIds.isRepair(decision.key)
         ? missing.clearPart()
         : missing;
+  }
+
+  /** Returns nothing unless each move that may have copied effects of the part names its commits. */
+  private Optional<Applied> findMovedEffects(
+      ScannedDecision decision, int group, long commitTimestamp) {
+    return MovedZones.hasUnnamedMove(scan.config().log(), scan.recovery(), group, commitTimestamp)
+        ? Optional.empty()
+        : MovedParts.mergeEffects(
+            decision.moveNames.stream()
+                .filter(name -> name.getPart().getGroup() == group)
+                .filter(name -> name.getCommitTimestamp() == commitTimestamp)
+                .toList());
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.fenceline.admin.restore;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.stream.StreamBlock;
@@ -51,7 +53,7 @@ final class RecoveryScanner {
   private final ClusterConfig config;
   private final Map<DecisionKey, ScannedDecision> decisions = new LinkedHashMap<>();
   private final UndeclaredAttempts undeclaredAttempts = new UndeclaredAttempts();
-  private final MovedCommitRuns movedCommitRuns = new MovedCommitRuns();
+  private final Set<Integer> recordedMoveIds = new HashSet<>();
 
   RecoveryScanner(RecoverySources sources) {
     this.sources = sources;
@@ -97,14 +99,25 @@ final class RecoveryScanner {
     for (int group : sources.heads.keySet()) {
       sources.visitResults(group, (source, result) -> addResult(source, group, result));
     }
-    sources.checkGroups();
-    RecoveryRecord recovery = sources.describeRecovery(sources.checkMovedCommits(movedCommitRuns));
+    for (int group : sources.checkGroups()) {
+      scanRetainedResults(group);
+    }
+    RecoveryRecord recovery = sources.describeRecovery(sources.checkMovedCommits(recordedMoveIds));
     sources.files.visitBranches(this::addBranch);
     RecoveryScan scan = new RecoveryScan(config, describeSuspendedGroups(), decisions, recovery);
     readHomeStates();
     readPartStates(scan);
     undeclaredAttempts.reportUnknownOutcomes(scan, sources.report);
     return scan;
+  }
+
+  /** An audit can precede protocol version 5, which lists them. */
+  private void scanRetainedResults(int group) throws IOException {
+    if (session.getLog().getProtocolVersion().usesEveryRestoreSource()) {
+      GroupScanner.scanRetainedResults(
+          inspection -> session.access.awaitResult(session.submitInspection(group, inspection)),
+          result -> addResult(RecoverySource.ofGroup(group), group, result));
+    }
   }
 
   private void scanReservations(int group) throws IOException {
@@ -211,7 +224,9 @@ final class RecoveryScanner {
       addMissingPart(group, result.getRestore().getRecordedMissingPart());
     } else if (result.getZoneMove().hasRecordedCommits()) {
       ZoneMoveStatus status = result.getZoneMove();
-      movedCommitRuns.addPage(status.getMoveId(), status.getRecordedCommits());
+      if (status.getRecordedCommits().getIsLast()) {
+        recordedMoveIds.add(status.getMoveId());
+      }
       addMovedCommits(source, status, status.getRecordedCommits().getCommitsList());
     } else if (result.getZoneMove().hasImportedPage()) {
       ZoneMoveStatus status = result.getZoneMove();
@@ -247,6 +262,7 @@ final class RecoveryScanner {
           && !chain.containsPart(commit.getDecision(), timestamp)) {
         sources.report.addEffects(status.getSource(), source, commit);
         getDecision(commit.getDecision()).addAppliedCommit(commit);
+        getDecision(commit.getDecision()).moveNames.add(commit);
       }
     }
   }

@@ -96,12 +96,13 @@ final class RecoverySession {
 
   private Inspection inspectGroup(int group, RestoreInspection.Builder inspection)
       throws IOException {
-    return awaitAnswer(
-        access.submitStep(
-            group,
-            RestoreRequest.newBuilder()
-                .setInspect(inspection.setNonce(access.createNonce()))
-                .build()));
+    return awaitAnswer(submitInspection(group, inspection));
+  }
+
+  CompletableFuture<Certificate> submitInspection(int group, RestoreInspection.Builder inspection) {
+    return access.submitStep(
+        group,
+        RestoreRequest.newBuilder().setInspect(inspection.setNonce(access.createNonce())).build());
   }
 
   /** Waits for a reply that is a {@link RestoreAnswer}. */
@@ -159,14 +160,13 @@ final class RecoverySession {
     return reservations;
   }
 
-  List<ZoneCopyState> listZoneCopies(int group) throws IOException {
+  RestoreAnswer inspectZoneCopies(int group) throws IOException {
     return inspectGroup(
             group,
             RestoreInspection.newBuilder()
                 .setAfterTimestamp(Long.MAX_VALUE)
                 .setListsZoneCopies(true))
-        .answer()
-        .getZoneCopiesList();
+        .answer();
   }
 
   /** Lists the commits with the home {@code homeGroup} that {@code group} has not applied yet. */

@@ -1,5 +1,7 @@
 package dev.fenceline.admin.restore;
 
+import java.util.Set;
+import java.util.TreeSet;
 import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -175,9 +177,10 @@ final class RecoverySources {
 
   /**
    * Compares each group with each restore. Pruning continues during a scan, so this also follows
-   * it.
+   * it. Returns the groups that have pruned blocks which may hold lost commits.
    */
-  void checkGroups() throws IOException {
+  Set<Integer> checkGroups() throws IOException {
+    Set<Integer> prunedGroups = new TreeSet<>();
     for (CertifiedChain chain : chains.values()) {
       int restoredGroup = chain.head.getGroup();
       for (int group : heads.keySet()) {
@@ -189,8 +192,11 @@ final class RecoverySources {
         answer.getVoidedRestoresList().stream()
             .filter(restore -> isUnlogged(chain.head, restore))
             .forEach(restore -> earlier.addResumption(restoredGroup, restore));
-        if (mayBeLost(restoredGroup, answer.getPrunedTimestamp())
-            && mayHaveUsedLostBlock(chain.head, answer)) {
+        if (!mayBeLost(restoredGroup, answer.getPrunedTimestamp())) {
+          continue;
+        }
+        prunedGroups.add(group);
+        if (mayHaveUsedLostBlock(chain.head, answer)) {
           report.addIncomplete(
               RecoverySource.ofGroup(group),
               "it has pruned blocks that may hold commits which the backup of group=%d lacks. Restore a later backup"
@@ -199,14 +205,17 @@ final class RecoverySources {
         }
       }
     }
+    return prunedGroups;
   }
 
   /**
    * Reports each move that has copied the effects of commits which no source names, and returns the
    * ids of the other moves with a lost seal. A seal waits for every consumer, so a complete record
    * has all those commits.
+   *
+   * @param recordedMoveIds the moves whose last page of names the scan has read
    */
-  List<Integer> checkMovedCommits(MovedCommitRuns runs) throws IOException {
+  List<Integer> checkMovedCommits(Set<Integer> recordedMoveIds) throws IOException {
     List<Integer> namedMoveIds = new ArrayList<>();
     for (Map.Entry<ZoneMove, ZoneSeal> sealed : listSealedMoves().entrySet()) {
       ZoneMove move = sealed.getKey();
@@ -217,7 +226,8 @@ final class RecoverySources {
       }
       if (chain.head.answer().getProgress().getKeptTimestamp() < seal.getTimestamp()
           && !chain.isRecordComplete
-          && mayBeLost(move.source(), runs.getPrunedTimestamp(move.id()))) {
+          && !recordedMoveIds.contains(move.id())
+ && !new ZonePages(this, move).readCopy(move.target()).getHasCommitNames()) {
         report.addIncomplete(
             RecoverySource.ofZoneMove(move),
             "the backup of group=%d precedes it, and neither group=%d nor a complete record names the commits between them. Restore a backup from after the move"
@@ -268,7 +278,7 @@ final class RecoverySources {
   Map<Integer, ZoneCopyState> readZoneCopies(int group) throws IOException {
     return heads.containsKey(group)
             && session.getLog().getProtocolVersion().usesEveryRestoreSource()
-        ? session.listZoneCopies(group).stream()
+        ? session.inspectZoneCopies(group).getZoneCopiesList().stream()
             .collect(Collectors.toMap(ZoneCopyState::getMoveId, copy -> copy))
         : Map.of();
   }

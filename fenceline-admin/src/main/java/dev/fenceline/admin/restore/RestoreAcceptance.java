@@ -40,6 +40,9 @@ public final class RestoreAcceptance {
   private final CertificateSource files;
   private boolean areCommandsReconciled;
 
+  /** Set once this command has derived a plan. */
+  private @Nullable ZoneRecovery zones;
+
   /** An instance runs one command. {@code clusterRoot} gets the reports and a copy of the plan. */
   public RestoreAcceptance(RecoveryAccess access, Path clusterRoot, CertificateSource files)
       throws IOException {
@@ -104,7 +107,9 @@ public final class RestoreAcceptance {
               && excludedGroups.stream().allMatch(session.getLog()::isExcluded)
               && recovery
                   .getRestoresList()
-                  .containsAll(suspended.stream().map(RestoreAcceptance::describeRestore).toList());
+                  .containsAll(suspended.stream().map(RestoreAcceptance::describeRestore).toList())
+ // Only a command that has opened the sources finds the pages of such a zone.
+ && !ZoneRecovery.lacksReturnedZone(session, suspended);
       report.openFiles("accept", suspended, isContinued);
       if (suspended.isEmpty() || report.isRefused()) {
         return report;
@@ -116,7 +121,11 @@ public final class RestoreAcceptance {
       if (plan != null) {
         signReconciliations(suspended);
         PlanExecution execution = new PlanExecution(session, plan, heads);
-        List<PartStatus> statuses = execution.applyPlan();
+        execution.applyOutcomes();
+        if (zones != null) {
+          zones.activateReturnedZones();
+        }
+        List<PartStatus> statuses = execution.commitRepairs();
         recordInfeasibleRepairs(plan, statuses, heads.values());
         LateOutcomes late = new LateOutcomes(session);
         late.importOutcomes(plan.getDroppedOutcomesList());
@@ -234,6 +243,7 @@ public final class RestoreAcceptance {
       fenceGroups(session.inspectGroup(chain.head.getGroup()), heads.keySet());
     }
     ZoneRecovery zones = new ZoneRecovery(sources);
+    this.zones = zones;
     zones.endOpenMove();
 
     for (CertifiedChain chain : sources.chains.values()) {

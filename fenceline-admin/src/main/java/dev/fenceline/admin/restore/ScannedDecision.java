@@ -70,6 +70,9 @@ final class ScannedDecision {
   /** By digest, the parts that a history supplies. */
   final Map<ByteString, ByteString> suppliedParts = new HashMap<>();
 
+  /** What zone moves have copied of its parts in suspended groups. */
+  final Set<WinnerPart> moveNames = new LinkedHashSet<>();
+
   /** By group. */
   final Map<Integer, PlannedPart> plannedParts = new HashMap<>();
 

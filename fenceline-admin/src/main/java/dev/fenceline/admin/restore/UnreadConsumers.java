@@ -29,7 +29,7 @@ final class UnreadConsumers {
       Principal shard = Principal.ofConsumer(removed.getConsumer());
       report.addIncomplete(
           RecoverySource.ofShard(shard),
-          "membership generation=%d has removed this shard from group=%d, and neither the backup nor the record reaches that change, so the shard may have delivered more. Give the group to a new shard that has this one's group-%2$d directory"
+          "membership generation=%d has removed this shard from group=%d, and neither the backup nor the record is known to reach that change, so the shard may have delivered more. Give the group to a new shard that has this one's group-%2$d directory"
               .formatted(removed.getGeneration(), suspended.getGroup()),
           Waiver.ofShard(suspended.getGroup(), shard));
     }

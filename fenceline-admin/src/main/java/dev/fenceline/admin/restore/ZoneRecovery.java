@@ -1,5 +1,10 @@
 package dev.fenceline.admin.restore;
 
+import java.util.stream.Collectors;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.ResultOrigin;
+import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.admin.zone.MovedCommitCopy;
 import dev.fenceline.admin.zone.ZoneTransfer;
 import dev.fenceline.protocol.config.ZoneMove;
@@ -26,6 +31,7 @@ final class ZoneRecovery {
 
   private final Set<Integer> preparedMoveIds = new HashSet<>();
   private final Set<Integer> activeMoveIds = new HashSet<>();
+  private final List<ZoneMove> deferredMoves = new ArrayList<>();
 
   ZoneRecovery(RecoverySources sources) {
     this.sources = sources;
@@ -80,7 +86,7 @@ final class ZoneRecovery {
   }
 
   /** Repeats an import or an activation of a lost block, which the later effects depend on. */
-  void repeatStep(ZoneMoveStatus recorded) throws IOException {
+  void repeatStep(ZoneMoveStatus recorded, ResultOrigin origin) throws IOException {
     for (ZoneMove move : listCompletedMoves()) {
       if (move.id() != recorded.getMoveId() || activeMoveIds.contains(move.id())) {
         continue;
@@ -92,46 +98,91 @@ final class ZoneRecovery {
       if (preparedMoveIds.add(move.id())) {
         createTransfer(move).prepareTarget();
       }
-      createTransfer(move).importPage(recorded.getImportedPage());
+      createTransfer(move).importPage(recorded.getImportedPage().toBuilder().addOrigins(origin).build());
     }
   }
 
   /**
    * Gives each target the completed moves that it lacks. Without the pages, it goes on refusing
-   * that zone.
+   * that zone. A zone that has left and returned waits for {@link #activateReturnedZones}.
    */
   void activateTargets() throws IOException {
     for (ZoneMove move : listCompletedMoves()) {
       if ((chains.containsKey(move.target()) || chains.containsKey(move.source()))
           && sources.heads.containsKey(move.target())
           && !activeMoveIds.contains(move.id())) {
-        completeTarget(move, Objects.requireNonNull(session.getLog().findZoneSeal(move.id())));
+        if (deferredMoves.stream().anyMatch(earlier -> earlier.target() == move.target())
+            || isUnsettled(move)) {
+          deferredMoves.add(move);
+        } else {
+          completeTarget(move);
+        }
       }
     }
   }
 
-  /** Gives each suspended target the names that a later restore of a move's source needs. */
+  /**
+   * Imports the zones in which a backup had unsettled commits. The pages have their effects, so
+   * they must replace what the plan's settlements have applied.
+   */
+  void activateReturnedZones() throws IOException {
+    for (ZoneMove move : deferredMoves) {
+      Receipt head = Objects.requireNonNull(chains.get(move.target())).head.receipt();
+      session.runStep(head, RestoreRequest.newBuilder().setDrainQueues(true));
+      while (session.inspectZoneCopies(move.target()).getIsBacklogDue()) {
+        // Each inspection is a block, which applies the next commits.
+      }
+      if (isUnsettled(move)) {
+        throw new IOException(
+            "a reservation of group=%d in %s awaits the verdict of its home; run this command again"
+                .formatted(move.target(), move.selector()));
+      }
+      completeTarget(move);
+    }
+  }
+
+  /** Returns whether one of the {@code suspended} groups may still lack a zone that has returned. */
+  static boolean lacksReturnedZone(RecoverySession session, List<Inspection> suspended)
+      throws IOException {
+    List<ZoneMove> moves = session.getLog().listZoneMoves();
+    for (Inspection head : suspended) {
+      int group = head.getGroup();
+      Set<Integer> moveIds =
+          moves.stream()
+              .filter(move -> move.target() == group && move.state() == ZoneMove.State.COMPLETED)
+              .filter(move -> moves.stream().anyMatch(out -> out.source() == group && out.id() < move.id()))
+              .map(ZoneMove::id)
+              .collect(Collectors.toSet());
+      if (!moveIds.isEmpty()
+          && session.inspectZoneCopies(group).getZoneCopiesList().stream()
+              .anyMatch(copy -> moveIds.contains(copy.getMoveId()) && !copy.hasSeal())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isUnsettled(ZoneMove move) throws IOException {
+    return chains.containsKey(move.target())
+        && new ZonePages(sources, move).readCopy(move.target()).getIsUnsettled();
+  }
+
+  /** Gives each target the names that a later restore of a move's source needs. */
   void copyLostCommitNames() throws IOException {
     for (ZoneMove move : listCompletedMoves()) {
-      ZoneSeal seal = Objects.requireNonNull(session.getLog().findZoneSeal(move.id()));
-      ZoneTransfer transfer = createTransfer(move);
-      // A source that has lost the seal has other blocks at those sequences.
-      if (chains.containsKey(move.target())
-          && sources.heads.containsKey(move.source())
-          && session.getLog().listRestores(move.source()).stream()
-              .noneMatch(restore -> Restores.isLost(restore, seal.getEpoch(), seal.getSequence()))
-          && MovedCommitCopy.isNeeded(session.getConfig(), transfer.inspectTarget())) {
+      if (sources.heads.keySet().containsAll(List.of(move.source(), move.target()))) {
         new MovedCommitCopy(
                 session.access,
-                () -> session.inspectGroup(move.source()).answer().getPrunedTimestamp(),
-                transfer,
+                inspection -> session.access.awaitResult(session.submitInspection(move.source(), inspection)),
+                createTransfer(move),
                 move)
-            .finishCopy(seal.getSequence());
+            .copyMissingNames(session.getConfig(), Objects.requireNonNull(session.getLog().findZoneSeal(move.id())));
       }
     }
   }
 
-  private void completeTarget(ZoneMove move, ZoneSeal seal) throws IOException {
+  private void completeTarget(ZoneMove move) throws IOException {
+    ZoneSeal seal = Objects.requireNonNull(session.getLog().findZoneSeal(move.id()));
     ZonePages pages = new ZonePages(sources, move);
     if (!pages.isComplete(seal)) {
       reportLostPages(move);

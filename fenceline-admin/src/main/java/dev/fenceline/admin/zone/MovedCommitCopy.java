@@ -1,5 +1,8 @@
 package dev.fenceline.admin.zone;
 
+import dev.fenceline.protocol.restore.MovedParts;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.restore.GroupScanner;
 import dev.fenceline.protocol.Limits;
@@ -28,13 +31,8 @@ import java.util.Map;
  * leave the earlier decisions undecided. An instance sends one run of pages.
  */
 public final class MovedCommitCopy {
-  /** Inspects the source. */
-  public interface PrunedTimestampReader {
-    long readPrunedTimestamp() throws IOException;
-  }
-
   private final GroupScanner.PageReader reader;
-  private final PrunedTimestampReader prunedTimestampReader;
+  private final GroupScanner.Inspector inspector;
   private final ZoneTransfer transfer;
   private final ZoneMove move;
   private final MovedCommits.Builder page = MovedCommits.newBuilder();
@@ -48,20 +46,21 @@ public final class MovedCommitCopy {
   private final Map<DecisionKey, ByteString> attemptIds = new HashMap<>();
 
   private long copiedSequence;
+  private int pageByteCount;
 
   public MovedCommitCopy(
       GroupScanner.PageReader reader,
-      PrunedTimestampReader prunedTimestampReader,
+      GroupScanner.Inspector inspector,
       ZoneTransfer transfer,
       ZoneMove move) {
     this.reader = reader;
-    this.prunedTimestampReader = prunedTimestampReader;
+    this.inspector = inspector;
     this.transfer = transfer;
     this.move = move;
   }
 
   /** Returns whether the protocol version of {@code config} has names that {@code target} lacks. */
-  public static boolean isNeeded(ClusterConfig config, ZoneMoveStatus target) {
+  static boolean isNeeded(ClusterConfig config, ZoneMoveStatus target) {
     return config.getProtocolVersion().usesEveryRestoreSource() && !target.getHasCommitNames();
   }
 
@@ -73,20 +72,46 @@ public final class MovedCommitCopy {
   }
 
   /**
-   * Copies the remaining names, and marks the run as complete.
-   *
-   * @param lastSequence the seal's block, or one after which the pages name every commit
+   * For a sealed move: copies the names that the target lacks, after a move of protocol version 4 or
+   * a restore. A source that has lost the seal has other blocks at those sequences.
    */
-  public void finishCopy(long lastSequence) throws IOException {
+  public void copyMissingNames(ClusterConfig config, ZoneSeal seal) throws IOException {
+    if (config.log().listRestores(move.source()).stream()
+            .noneMatch(restore -> Restores.isLost(restore, seal.getEpoch(), seal.getSequence()))
+        && isNeeded(config, transfer.inspectTarget())) {
+      copyCommits(seal.getSequence());
+      Receipt head = copyPrunedCommits(seal.getTimestamp());
+      if (Restores.findLoss(head, seal.getEpoch(), seal.getSequence()) == null) {
+        finishRun();
+      }
+    }
+  }
+
+  /** Copies the remaining names. The pages name every commit after {@code lastSequence}. */
+  void finishCopy(long lastSequence) throws IOException {
     copyCommits(lastSequence);
+    copyPrunedCommits(Long.MAX_VALUE);
+    finishRun();
+  }
+
+  private Receipt copyPrunedCommits(long maxTimestamp) throws IOException {
+    return GroupScanner.scanRetainedResults(
+        inspector,
+        result -> {
+          if (result.getApplied().getCommitTimestamp() <= maxTimestamp) {
+            addResult(result);
+          }
+        });
+  }
+
+  private void finishRun() throws IOException {
     for (WinnerPart repair : repairs) {
       addCommit(
           repair.toBuilder()
               .setAttemptId(attemptIds.getOrDefault(repair.getDecision(), ByteString.EMPTY))
               .build());
     }
-    transfer.recordCommits(
-        page.setPrunedTimestamp(prunedTimestampReader.readPrunedTimestamp()).build());
+    transfer.recordCommits(page.setIsLast(true).build());
   }
 
   private void addResult(Result result) throws IOException {
@@ -94,7 +119,7 @@ public final class MovedCommitCopy {
     if (verdict.hasOutcome() && RepairIds.isRepair(verdict.getDecision())) {
       attemptIds.put(verdict.getDecision(), verdict.getOutcome().getAttemptId());
     } else if (result.hasApplied() && involvesZone(result.getApplied())) {
-      WinnerPart commit = Restores.describePart(move.source(), result.getApplied());
+      WinnerPart commit = MovedParts.createName(move, result.getApplied()).build();
       if (RepairIds.isRepair(commit.getDecision())) {
         repairs.add(commit);
       } else {
@@ -105,9 +130,11 @@ public final class MovedCommitCopy {
 
   private void addCommit(WinnerPart commit) throws IOException {
     page.addCommits(commit);
-    if (page.getCommitsCount() == Limits.MAX_REQUESTS_PER_BATCH) {
+    pageByteCount += commit.getSerializedSize();
+    if (page.getCommitsCount() == Limits.MAX_REQUESTS_PER_BATCH || pageByteCount >= Limits.ZONE_PAGE_BYTES) {
       transfer.recordCommits(page.build());
-      page.clearCommits().setIndex(page.getIndex() + 1);
+      page.clearCommits();
+      pageByteCount = 0;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fenceline.admin.zone;
 
+import dev.fenceline.protocol.wire.ZoneSeal;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.certificate.VoteCertificates;
@@ -63,7 +64,7 @@ public final class ZoneMover {
   public ZoneMove startMove(ZoneMoveStart start) throws IOException {
     int generation = access.getConfig().getGeneration();
     checkSourceHasZone(start);
-    Certificate head = inspectGroup(start.getTarget());
+    Certificate head = inspectGroup(start.getTarget(), RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE));
     Position position = Position.parseReceipt(head.getProof().getReceipts(0).toByteArray());
     access.publishChange(
         MembershipChange.newBuilder()
@@ -79,13 +80,11 @@ public final class ZoneMover {
     return move;
   }
 
-  private Certificate inspectGroup(int group) throws IOException {
-    RestoreInspection.Builder inspection =
-        RestoreInspection.newBuilder()
-            .setAfterTimestamp(Long.MAX_VALUE)
-            .setNonce(access.createNonce());
+  private Certificate inspectGroup(int group, RestoreInspection.Builder inspection)
+      throws IOException {
     return access.submitRestoreStep(
-        group, RestoreRequest.newBuilder().setInspect(inspection).build());
+        group,
+        RestoreRequest.newBuilder().setInspect(inspection.setNonce(access.createNonce())).build());
   }
 
   /** A move of a zone that a restore has given up would make it look empty. */
@@ -133,14 +132,21 @@ public final class ZoneMover {
 
   private MovedCommitCopy createCommitCopy(ZoneMove move, ZoneTransfer transfer) {
     return new MovedCommitCopy(
-        access,
-        () ->
-            VoteCertificates.parseAnyFormat(inspectGroup(move.source()))
-                .result()
-                .getRestore()
-                .getPrunedTimestamp(),
-        transfer,
-        move);
+        access, inspection -> inspectGroup(move.source(), inspection), transfer, move);
+  }
+
+  /** Gives the target of each completed move of protocol version 4 the names of its commits. */
+  public void copyMissingNames() throws IOException {
+    MembershipLog log = access.getConfig().log();
+    for (ZoneMove move : log.listZoneMoves()) {
+      ZoneSeal seal = log.findZoneSeal(move.id());
+      if (seal != null && !log.isExcluded(move.source()) && !log.isExcluded(move.target())) {
+        access.awaitMembership(move.source());
+        access.awaitMembership(move.target());
+        createCommitCopy(move, new ZoneTransfer(this::runSteps, move))
+            .copyMissingNames(access.getConfig(), seal);
+      }
+    }
   }
 
   /** Cancels the open {@code move}, or completes it if its zone is already sealed. */
@@ -194,11 +200,9 @@ public final class ZoneMover {
       ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source, Duration pause)
       throws IOException {
     if (source.hasSeal()) {
+      awaitTargetConsumers(move, transfer, source);
       // Only a move that began under protocol version 4 can be sealed without the names.
-      if (MovedCommitCopy.isNeeded(
-          access.getConfig(), awaitTargetConsumers(move, transfer, source))) {
-        createCommitCopy(move, transfer).finishCopy(source.getSeal().getSequence());
-      }
+      createCommitCopy(move, transfer).copyMissingNames(access.getConfig(), source.getSeal());
     }
     access.publishChange(
         transfer.createEnd(source.hasSeal() ? source.getSeal() : null),
@@ -220,9 +224,8 @@ public final class ZoneMover {
 
   /**
    * From the end on, a restore of both groups needs the pages in the record of the target's shard.
-   * Returns the target's status.
    */
-  private ZoneMoveStatus awaitTargetConsumers(
+  private void awaitTargetConsumers(
       ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source) throws IOException {
     ZoneMoveStatus target = transfer.activateTarget(source.getSeal(), /* isSealInLog= */ false);
     long startNanos = access.getNanos();
@@ -238,7 +241,6 @@ public final class ZoneMover {
       access.sleep(RETRY_DELAY);
       target = transfer.inspectTarget();
     }
-    return target;
   }
 
   private void awaitAllGroups() throws IOException {

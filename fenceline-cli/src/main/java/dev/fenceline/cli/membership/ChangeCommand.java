@@ -31,6 +31,9 @@ abstract class ChangeCommand implements Callable<Integer> {
   /** Runs after the wait for the groups, even if one of them has not applied the changes. */
   void finishChanges(OperatorSession session) throws IOException, InterruptedException {}
 
+  /** Runs without the membership lock, once every group has applied the changes. */
+  void runAfterSession(ClusterDirectory directory) throws IOException {}
+
   void waitUntilApplied(OperatorSession session) throws IOException, InterruptedException {
     session.waitUntilApplied();
     printLine("Every group has applied generation " + session.getConfig().getGeneration() + ".");
@@ -60,7 +63,9 @@ abstract class ChangeCommand implements Callable<Integer> {
       } finally {
         finishChanges(session);
       }
+      directory = session.getDirectory();
     }
+    runAfterSession(directory);
     return 0;
   }
 

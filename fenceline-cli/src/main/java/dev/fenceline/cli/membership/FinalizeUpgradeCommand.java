@@ -1,5 +1,9 @@
 package dev.fenceline.cli.membership;
 
+import dev.fenceline.protocol.config.ClusterDirectory;
+import java.time.Duration;
+import dev.fenceline.admin.zone.NetworkZoneMoveAccess;
+import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.admin.upgrade.MemberVersions;
 import dev.fenceline.protocol.Names;
@@ -75,6 +79,17 @@ public final class FinalizeUpgradeCommand extends ChangeCommand {
     members.checkQuorums(target);
     for (ProtocolVersion version : current.listUpgradesTo(target)) {
       session.publishChange(MembershipChanges.createVersionChange(version), null);
+    }
+  }
+
+  @Override
+  void runAfterSession(ClusterDirectory directory) throws IOException {
+    if (!directory.getConfig().log().listZoneMoves().isEmpty()) {
+      printLine("Copying the names of the commits in moved zones, which a restore needs...");
+      try (var access = new NetworkZoneMoveAccess(directory, getTimeout())) {
+        var options = new ZoneMover.Options(ZoneMover.Options.DEFAULT_BYTES_PER_SECOND, Duration.ZERO, getTimeout());
+        new ZoneMover(access, options, (_, _) -> {}).copyMissingNames();
+      }
     }
   }
 }

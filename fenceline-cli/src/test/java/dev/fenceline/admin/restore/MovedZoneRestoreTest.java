@@ -1,5 +1,9 @@
 package dev.fenceline.admin.restore;
 
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.client.internal.query.Reversal;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -131,6 +135,79 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
         .isEqualTo(commitCount);
   }
 
+  /** A lease retains the commit beyond its block, and beyond those of the move. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAWinnerWhoseBlocksArePruned(boolean isPrunedBeforeMove) throws IOException {
+    long start = cluster.timeMs / 1000 + 100 * EngineCluster.RETENTION_SECONDS;
+    Planner.Run run = commitInOtherZone(createLine(0), Planner.createLease(0, start));
+    if (isPrunedBeforeMove) {
+      cluster.pruneBlocks();
+    }
+    moveZone(0, 1);
+    cluster.pruneBlocks();
+    restoreGroup(0, 1);
+
+    acceptOrThrow(Set.of("0:group-1", "0:group-2"));
+
+    assertKeepsWinner(run);
+  }
+
+  @Test
+  void keepsWhatACompensationNeedsOfTheMovedEffects() throws IOException {
+    commitInOtherZone(Planner.createLease(0, 10));
+    Effect release = new Effect.ReleaseLease(ZONE + "/berth", 10, "vessel");
+    Planner.Run run =
+        commitInOtherZone(new Effect.PostLedgerLine(otherZone + "/account", 1, 0, ""), release, createLine(0));
+    Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
+    Applied original = cluster.groups.get(0).readAnswer(query).getAppliedEffects().getApplied(0);
+    moveZone(0, 1);
+
+    // The second plan inherits them.
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      restoreGroup(0, 1);
+      resumeGroups(saveHistory(run));
+
+      AppliedEffectsAnswer answer = cluster.groups.get(0).readAnswer(query).getAppliedEffects();
+      assertThat(answer.getIsRepaired()).isTrue();
+      assertThat(Reversal.createReversal(0, answer.getMovedEffects()).steps())
+          .hasSize(2)
+          .isEqualTo(Reversal.createReversal(0, original).steps().subList(0, 2));
+    }
+  }
+
+  /** The backup has a reservation in the zone, and commits that wait behind it. */
+  @CartesianTest
+  void appliesNoEffectTwiceInAZoneThatHasReturned(
+      @Values(ints = {0, 1, 40}) int queuedCount, @Values(booleans = {false, true}) boolean isInterrupted)
+      throws IOException {
+    planner.startDecision(2, true, List.of(List.of(createLine(2), createLine(0), Planner.createLease(0, 10))));
+    planner.deliverMessages(message -> !message.request().hasCertifiedResults());
+    List<Planner.Message> delayed = List.copyOf(planner.messages);
+    planner.messages.clear();
+    for (int index = 0; index < queuedCount; index++) {
+      cluster.timeMs += 2_000;
+      commitInOtherZone(createLine(0));
+    }
+    int keptSequence = getSequence(0);
+    planner.messages.addAll(delayed);
+    planner.deliverMessages(_ -> true);
+    moveZone(0, 1);
+    moveZone(1, 0);
+    List<Answer> expected = List.of(readResource(0, ZONE + "/account"), readResource(0, ZONE + "/berth"));
+    assertThat(expected.getFirst().getResource().getBalance()).isEqualTo(1 + queuedCount);
+    restoreGroup(0, keptSequence);
+    if (isInterrupted) {
+      interruptAcceptance(List.of(), RestoreRequest::hasSettleAttempt);
+    }
+
+    resumeGroups(List.of());
+
+    cluster.appendBlock(0);
+    assertThat(List.of(readResource(0, ZONE + "/account"), readResource(0, ZONE + "/berth")))
+        .isEqualTo(expected);
+  }
+
   /** The command dies at {@code lastStep}, while a commit precedes each of its earlier steps. */
   @ParameterizedTest
   @EnumSource(names = {"RECORD_COMMITS", "IMPORT_PAGE", "SEAL_DIGEST"})
@@ -194,8 +271,10 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
   }
 
   @Test
-  void recordsNoNamesAfterTheEndOfAMove() throws IOException {
+  void recordsNoNamesAfterARestoreHasLostTheSeal() throws IOException {
     ZoneMoveRequest.Builder step = ZoneMoveRequest.newBuilder().setMoveId(moveZone(0, 1).id());
+    restoreGroup(0, 1);
+    resumeGroups(List.of());
     step.getRecordCommitsBuilder().addCommitsBuilder().setCommitTimestamp(1);
 
     Certificate reply = access.submitSteps(1, List.of(step.build())).getFirst();

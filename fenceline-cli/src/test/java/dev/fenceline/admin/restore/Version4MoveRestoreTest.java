@@ -1,5 +1,7 @@
 package dev.fenceline.admin.restore;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -41,13 +43,33 @@ class Version4MoveRestoreTest extends MovedZoneTestBase {
 
   @Test
   @ExpectedToFail(
-      value = "The pages do not name the commits of other homes",
+      value = "The source is lost before the upgrade, so nothing names the commit",
       withExceptions = AssertionError.class)
   void keepsAWinnerWhoseNameTheMoveHasNotCopied() throws IOException {
     Planner.Run run = commitInOtherZone(createLine(0));
     moveZone(0, 1);
     restoreGroup(0, 1);
     acceptOrThrow(Set.of("0:move-2"));
+
+    assertKeepsWinner(run);
+  }
+
+  /** {@code finalize-upgrade} copies them, and so does the restore of another group. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesTheNamesOfAnEndedMoveAtTheUpgrade(boolean isUpgradedByRestore) throws IOException {
+    Planner.Run run = commitInOtherZone(createLine(0));
+    moveZone(0, 1);
+    if (isUpgradedByRestore) {
+      restoreGroup(2, getSequence(2));
+      resumeGroups(List.of());
+    } else {
+      cluster.finalizeUpgrade();
+      mover.copyMissingNames();
+    }
+    restoreGroup(0, 1);
+
+    resumeGroups(List.of());
 
     assertKeepsWinner(run);
   }

@@ -1,5 +1,6 @@
 package dev.fenceline.client.stream;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
@@ -48,7 +49,11 @@ public record VerifiedBlock(
 
   @Override
   public List<ZoneRecordPage> listZoneRecords() {
-    return ZoneResults.listStatuses(block.results()).stream()
+    List<ByteString> results = block.results();
+    return Stream.concat(
+            ZoneResults.listStatuses(results.subList(0, repeatedResultCount)).stream()
+                .filter(status -> status.getImportedPage().getOriginsCount() == 0),
+            ZoneResults.listStatuses(results.subList(repeatedResultCount, results.size())).stream())
         .filter(ZoneMoveStatus::hasImportedPage)
         .map(ZoneResults::decodePage)
         .toList();

@@ -94,7 +94,10 @@ public final class RestoreState {
       if (rules.recordsKeptEpoch()) {
         restore.setKeptEpoch(lastReceipt.getEpoch());
       }
-      updateProgress().clear().setKeptTimestamp(lastTimestamp);
+      updateProgress()
+          .clear()
+          .setKeptTimestamp(lastTimestamp)
+          .setHasVersion5Backup(rules.replicatesConsumerRoles() && lastReceipt.getSequence() > 0);
       row.clearMaxRestoredTimestamp().clearHasDeclaredReservations();
     }
     if (restores.size() == Restores.MAX_RESTORES_PER_RECEIPT) {

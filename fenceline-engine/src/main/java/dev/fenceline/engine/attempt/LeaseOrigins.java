@@ -45,7 +45,7 @@ final class LeaseOrigins {
     }
     // A part that only expects versions reverses nothing, and just records the compensation.
     if (part.effects.stream().anyMatch(effect -> effect.operation != EffectCursor.EXPECT_VERSION)) {
-      MissingParts.checkReversible(state, attempt.attempt().getDecision());
+      MissingParts.checkReversible(state, attempt.attempt().getDecision(), part);
     }
     List<Long> origins = listNamedOrigins(state, attempt);
     List<ResolvedEffect> effects = part.listLeaseEffects();

@@ -1,5 +1,6 @@
 package dev.fenceline.engine.export;
 
+import dev.fenceline.protocol.restore.MovedParts;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.ZoneMoveRows;
 import dev.fenceline.engine.access.ZoneOwnership;
@@ -144,12 +145,7 @@ public final class ZoneExport implements ResourceTable.ChangeListener {
           .noneMatch(effect -> effect.isWrite() && ownership.isLeaving(effect.resource))) {
         continue;
       }
-      WinnerPart.Builder name =
-          WinnerPart.newBuilder()
-              .setDecision(commit.parseDecision())
-              .setBranchId(commit.branchId)
-              .setCommitTimestamp(commit.timestamp)
-              .setPart(Restores.describePart(group, commit.part.toByteString()));
+      WinnerPart.Builder name = MovedParts.createName(move, commit.describeResult());
       // Only its attempt id tells a repair from a planner's commit under the same name.
       if (RepairIds.isRepair(name.getDecision())) {
         name.setAttemptId(index.getRow(commit.decisionId).getOutcome().getAttemptId());

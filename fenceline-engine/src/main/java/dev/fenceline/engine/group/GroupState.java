@@ -280,7 +280,7 @@ public final class GroupState {
   public boolean isBacklogDue() {
     for (ResourceBacklog queue : backlog.listBacklogs()) {
       if (queue.isApplicable()) {
-        return !restores.isSuspended();
+        return !restores.isSuspended() || restores.getProgress().getIsDraining();
       }
     }
     return false;

@@ -1,5 +1,11 @@
 package dev.fenceline.engine.group;
 
+import com.google.protobuf.ByteString;
+import java.util.stream.Collectors;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.engine.resource.ResolvedEffect;
+import dev.fenceline.engine.resource.ResolvedPart;
 import dev.fenceline.engine.decision.DecisionIndex;
 import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.protocol.RefusalException;
@@ -45,16 +51,30 @@ public final class MissingParts {
    * Refuses a part of {@code compensation} whose caller read the original's effects before a
    * restore lost them.
    */
-  public static void checkReversible(GroupState state, DecisionKey compensation)
+  public static void checkReversible(GroupState state, DecisionKey compensation, ResolvedPart part)
       throws RefusalException {
     DecisionKey original = compensation.toBuilder().setIsCompensation(false).build();
-    if (state.rules.followsRecoveryPlans() && isPartMissing(state, original)) {
+    if (state.rules.followsRecoveryPlans() && isPartMissing(state, original) && !reversesOnlyMovedEffects(getRow(state, original), part)) {
       Repair repair = findRepair(state, original);
       if (repair == null || repair.outcome() != OutcomeKind.COMMITTED) {
         throw new RefusalException(
             ErrorCode.INVALID_ARGUMENT, ReasonCode.ORIGINAL_EFFECTS_LOST, state.group);
       }
     }
+  }
+
+  /** A zone that has returned still has the effects that its move had copied. */
+  private static boolean reversesOnlyMovedEffects(DecisionRow original, ResolvedPart part) {
+    ByteString moved = original.getMovedEffects().getPart();
+    return !moved.isEmpty()
+        && PartCodec.decodePart(moved.toByteArray()).stream()
+            .map(Effect::resource)
+            .collect(Collectors.toSet())
+            .containsAll(
+                part.effects.stream()
+                    .filter(ResolvedEffect::isWrite)
+                    .map(effect -> effect.resource.getName())
+                    .toList());
   }
 
   private static boolean isPartMissing(GroupState state, DecisionKey decision) {

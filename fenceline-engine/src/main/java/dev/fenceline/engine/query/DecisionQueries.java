@@ -124,20 +124,7 @@ final class DecisionQueries {
       throws RefusalException {
     DecisionRow row = readDecision(decision);
     if (row.getIsPartMissing() && row.getAppliedLocationsCount() == 0) {
-      if (row.getIsPartMoved()) {
-        // A compensation skips a part that is lost entirely, but another group has effects of this
-        // one.
-        return AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true).build();
-      }
-      MissingParts.Repair repair = MissingParts.findRepair(state, decision);
-      if (repair != null) {
-        return AppliedEffectsAnswer.newBuilder()
-            .setIsRemainderMissing(true)
-            .setRepair(repair.decision())
-            .setIsRepaired(repair.outcome() == OutcomeKind.COMMITTED)
-            .build();
-      }
-      throw new RefusalException(ErrorCode.EFFECTS_LOST, ReasonCode.PART_LOST_BY_RESTORE);
+      return readMissingPart(reader, decision, row);
     }
     Applied merged = null;
     long resourceSequence = 0;
@@ -163,10 +150,8 @@ final class DecisionQueries {
       return AppliedEffectsAnswer.getDefaultInstance();
     }
     boolean hasUnappliedWrite = false;
-    // The part may have effects on terminals other than the decision's home.
-    for (EffectCursor cursor = new EffectCursor(merged.getPart().toByteArray());
-        cursor.advance(); ) {
-      state.authorizer.checkReader(reader, cursor.getResource());
+    checkReader(reader, merged);
+    for (EffectCursor cursor = new EffectCursor(merged.getPart().toByteArray()); cursor.advance(); ) {
       hasUnappliedWrite |=
           merged.getVersions(cursor.getIndex()) == 0
               && cursor.getOperation() != EffectCursor.EXPECT_VERSION;
@@ -194,6 +179,33 @@ final class DecisionQueries {
         .setIsRemainderMissing(row.getIsPartMissing() && hasUnappliedWrite)
         .setIsCompensationMissing(isCompensationMissing)
         .build();
+  }
+
+  /** The part may have effects on terminals other than the decision's home. */
+  private void checkReader(Principal reader, Applied applied) throws RefusalException {
+    for (var cursor = new EffectCursor(applied.getPart().toByteArray()); cursor.advance(); ) {
+      state.authorizer.checkReader(reader, cursor.getResource());
+    }
+  }
+
+  private AppliedEffectsAnswer readMissingPart(
+      Principal reader, DecisionKey decision, DecisionRow row) throws RefusalException {
+    AppliedEffectsAnswer.Builder answer =
+        AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true);
+    if (!row.getMovedEffects().getPart().isEmpty()) {
+      checkReader(reader, row.getMovedEffects());
+      answer.setMovedEffects(row.getMovedEffects());
+    } else if (row.getIsPartMoved()) {
+      // A compensation skips a part that is lost entirely, but another group has effects of this one.
+      return answer.build();
+    }
+    MissingParts.Repair repair = MissingParts.findRepair(state, decision);
+    if (repair != null) {
+      answer.setRepair(repair.decision()).setIsRepaired(repair.outcome() == OutcomeKind.COMMITTED);
+    } else if (!answer.hasMovedEffects()) {
+      throw new RefusalException(ErrorCode.EFFECTS_LOST, ReasonCode.PART_LOST_BY_RESTORE);
+    }
+    return answer.build();
   }
 
   private static boolean appliesResource(ByteString part, Applied applied, String resource) {

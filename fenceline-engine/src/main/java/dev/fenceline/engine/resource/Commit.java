@@ -140,6 +140,17 @@ public final class Commit implements ResidentRows.Source {
 
   /** Returns the serialized {@link Applied} result of the current block. */
   public byte[] encodeResult(MessageWriter writer) {
+    byte[] result = encodeFields(writer);
+    origins = List.of();
+    return result;
+  }
+
+  /** Returns what {@link #encodeResult} will return. */
+  public Applied describeResult() {
+    return KeySpace.parseRow(Result.parser(), encodeFields(new MessageWriter())).getApplied();
+  }
+
+  private byte[] encodeFields(MessageWriter writer) {
     if (originOffsets == null) {
       originOffsets = computeOriginOffsets();
     }
@@ -156,7 +167,6 @@ public final class Commit implements ResidentRows.Source {
     for (int index = 0; index < origins.size(); index++) {
       writer.putBytes(Applied.ORIGINS_FIELD_NUMBER, origins.get(index).toByteArray());
     }
-    origins = List.of();
     return writer.takeAsField(Result.APPLIED_FIELD_NUMBER);
   }
 

@@ -59,12 +59,14 @@ public final class PartRepairs {
           ReasonCode.REPAIR_NAME_MISMATCH);
     }
     RestoreRequests.checkTimestamp(missing.getOutcome().getCommitTimestamp());
+    RestoreRequests.checkVersions(missing.getMovedEffects());
     state.clock.observeTimestamp(missing.getOutcome().getCommitTimestamp());
     RowKey decisionId = DecisionIds.createDecisionId(missing.getDecision());
     DecisionRow row = state.decisions.getRow(decisionId);
     boolean isMoved = missing.getMovedSelectorsCount() > 0;
     if (isMoved && !state.decisions.isPruned(missing.getDecision())) {
-      row = row.toBuilder().setIsPartMoved(true).build();
+      DecisionRow.Builder moved = row.toBuilder().setIsPartMoved(true).clearMovedEffects();
+      row = (missing.hasMovedEffects() ? moved.setMovedEffects(missing.getMovedEffects()) : moved).build();
       state.decisions.putRow(decisionId, row.toByteArray());
     }
     if (missing.hasRepair()

@@ -1,5 +1,6 @@
 package dev.fenceline.engine.restore;
 
+import java.util.stream.Stream;
 import dev.fenceline.engine.attempt.ParallelAttempts;
 import dev.fenceline.engine.attempt.Settlements;
 import dev.fenceline.engine.decision.DecisionIndex;
@@ -106,6 +107,10 @@ final class RestoreInspector {
       state.ownership.getShardMap().moves().stream()
           .filter(move -> move.source() == state.group || move.target() == state.group)
           .forEach(move -> answer.addZoneCopies(describeZoneCopy(move)));
+      answer.setIsBacklogDue(state.isBacklogDue());
+    }
+    if (inspection.hasRetainedKey()) {
+      state.decisions.copies.addRetainedResults(inspection.getRetainedKey(), answer);
     }
     if (inspection.getListsReservations()) {
       addReservations(inspection.getAfterTimestamp(), answer);
@@ -157,8 +162,23 @@ final class RestoreInspector {
         ZoneCopyState.newBuilder()
             .setMoveId(move.id())
             .setPageCount(row.getPageCount())
-            .setArePagesDeleted(row.getArePagesDeleted());
-    return row.hasSeal() ? copy.setSeal(row.getSeal()) : copy;
+            .setArePagesDeleted(row.getArePagesDeleted())
+            .setHasCommitNames(row.getHasCommitNames());
+    return row.hasSeal()
+        ? copy.setSeal(row.getSeal())
+        : copy.setIsUnsettled(move.target() == state.group && hasUnsettledEffect(move));
+  }
+
+  private boolean hasUnsettledEffect(ZoneMove move) {
+    return Stream.of(
+            state.reservations.listAttempts().stream()
+                .flatMap(reserved -> reserved.listResources().stream()),
+            state.commitOrder.listQueuedCommits().stream()
+                .flatMap(commit -> commit.listQueuedChains().stream())
+                .map(chain -> chain.resource),
+            state.backlog.listBacklogs().stream().map(backlog -> backlog.resource))
+        .flatMap(resources -> resources)
+        .anyMatch(resource -> state.ownership.getShardMap().isMovedBy(resource.getName(), move));
   }
 
   private boolean needsNoMark(WinnerPart part) {

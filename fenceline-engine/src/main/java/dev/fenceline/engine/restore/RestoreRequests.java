@@ -1,5 +1,6 @@
 package dev.fenceline.engine.restore;
 
+import dev.fenceline.protocol.effect.PartCodec;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.Authorizer;
 import dev.fenceline.engine.attempt.ParallelAttempts;
@@ -82,6 +83,19 @@ public final class RestoreRequests {
   static void checkTimestamp(long timestamp) throws RefusalException {
     checkArgument(
         timestamp >= 0 && timestamp < MAX_TIMESTAMP, ReasonCode.TIMESTAMP_TOO_HIGH, timestamp);
+  }
+
+  /** Refuses a result whose part a query could not read. It may have none. */
+  static void checkVersions(Applied applied) throws RefusalException {
+    try {
+      checkArgument(
+          applied.getPart().isEmpty()
+              || PartCodec.decodePart(applied.getPart().toByteArray()).size()
+                  == applied.getVersionsCount(),
+          ReasonCode.IMPORT_INCOMPLETE);
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(exception);
+    }
   }
 
   /** Returns the serialized reply, or null for an acknowledgement. */
@@ -250,6 +264,10 @@ public final class RestoreRequests {
           answer.setReinstatedState(request.getReinstateState());
         }
         return encodeAnswer(request, answer);
+      }
+      case DRAIN_QUEUES -> {
+        state.commitOrder.drainQueues();
+        state.restores.updateProgress().setIsDraining(true);
       }
       case RECORD_HEADS -> {
         return encodeAnswer(

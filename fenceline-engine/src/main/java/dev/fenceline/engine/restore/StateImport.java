@@ -93,11 +93,7 @@ final class StateImport {
       ZoneImport.checkRecords(state, records.getCopied(), _ -> true);
       for (Applied part : records.getPartsList()) {
         state.authorizer.checkDecision(part.getDecision());
-        RestoreRequests.checkArgument(
-            part.getPart().isEmpty()
-                || PartCodec.decodePart(part.getPart().toByteArray()).size()
-                    == part.getVersionsCount(),
-            ReasonCode.IMPORT_INCOMPLETE);
+        RestoreRequests.checkVersions(part);
       }
       return records;
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {

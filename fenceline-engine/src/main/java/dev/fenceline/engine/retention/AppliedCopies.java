@@ -1,5 +1,14 @@
 package dev.fenceline.engine.retention;
 
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.crypto.Digests;
+import java.util.Map;
+import java.util.NavigableMap;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.WinnerPart;
+import dev.fenceline.protocol.config.ZoneMove;
+import java.nio.ByteBuffer;
 import dev.fenceline.protocol.effect.EffectCursor;
 import java.util.Iterator;
 import java.util.List;
@@ -14,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The copies of {@link Applied} results, which outlive their blocks until a date is pruned. */
 public final class AppliedCopies {
+  private static final int ROWS_PER_READ = 64;
+  private static final int RETAINED_PAGE_BYTES = 256 << 10;
+
   private final WriteBuffer rows;
   private final Outbox outbox;
   private final Retention retention;
@@ -50,12 +62,70 @@ public final class AppliedCopies {
     if (copy != null) {
       return KeySpace.parseRow(Result.parser(), copy).getApplied();
     }
-    if (location < 0 || Outbox.getSequence(location) <= retention.getPrunedSequence()) {
+    if (isPruned(location)) {
       return null;
     }
     Outbox.LocatedResult result = outbox.readApplied(location);
     onBlockRead.accept(result.blockByteCount());
     return result.applied();
+  }
+
+  /** Keeps the name of a commit that {@code move} has copied, while a retry must find it. */
+  public void retainName(ZoneMove move, WinnerPart name) {
+    long retentionDate =
+        retention.policy.computeRetentionDate(
+            name.getDecision().getDate(), name.getMoved().getLastLeaseEnd());
+    if (retentionDate >= retention.policy.computeDate(retention.getTimeSeconds())) {
+      Result.Builder result = Result.newBuilder();
+      result
+          .getZoneMoveBuilder()
+          .setMoveId(move.id())
+          .setSource(move.source())
+          .getRecordedCommitsBuilder()
+          .addCommits(name);
+      ByteString value = result.build().toByteString();
+      rows.putRow(
+          new RowKey(
+              KeySpace.APPLIED_COPY
+                  .startKey(retentionDate, Long.BYTES + Digests.SIZE)
+                  .putLong(-1)
+                  .put(Digests.computeDigest(Digests.Domain.ZONE_PAGE, value).toByteArray())
+                  .array()),
+          value.toByteArray());
+    }
+  }
+
+  /** Adds the next page of the names, and of the copies whose blocks the group lacks. */
+  public void addRetainedResults(ByteString fromKey, RestoreAnswer.Builder answer) {
+    if (retention.getPrunedSequence() == 0 && retention.getPrunedBeforeDate() == 0) {
+      return;
+    }
+    byte[] key = KeySpace.APPLIED_COPY.createKey(retention.getPrunedBeforeDate());
+    if (Arrays.compareUnsigned(fromKey.toByteArray(), key) > 0) {
+      key = fromKey.toByteArray();
+    }
+    byte[] endKey = KeySpace.APPLIED_COPY.createKey(Long.MAX_VALUE);
+    int byteCount = 0;
+    while (Arrays.compareUnsigned(key, endKey) < 0) {
+      NavigableMap<RowKey, byte[]> page = rows.readPage(key, endKey, ROWS_PER_READ);
+      key = endKey;
+      for (Map.Entry<RowKey, byte[]> row : page.entrySet()) {
+        byte[] rowKey = row.getKey().getBytes();
+        if (byteCount >= RETAINED_PAGE_BYTES) {
+          answer.setNextRetainedKey(ByteString.copyFrom(rowKey));
+          return;
+        }
+        byteCount += row.getValue().length;
+        key = Arrays.copyOf(rowKey, rowKey.length + 1);
+        if (isPruned(ByteBuffer.wrap(rowKey).getLong(1 + Long.BYTES))) {
+          answer.addRetainedResults(ByteString.copyFrom(row.getValue()));
+        }
+      }
+    }
+  }
+
+  private boolean isPruned(long location) {
+    return location < 0 || Outbox.getSequence(location) <= retention.getPrunedSequence();
   }
 
   /** Returns the results of one part as one, or null if any is pruned. */

@@ -44,6 +44,7 @@ public final class ZoneImport {
     for (ZoneDecision record : records.getDecisionsList()) {
       state.decisions.transfer.mergeRecord(record, move.id(), state.group);
     }
+    records.getCommitsList().forEach(name -> state.decisions.copies.retainName(move, name));
     state.zoneMoves.countPage(move, page.getRecords());
   }
 

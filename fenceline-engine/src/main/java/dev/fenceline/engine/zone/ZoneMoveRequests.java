@@ -1,5 +1,6 @@
 package dev.fenceline.engine.zone;
 
+import dev.fenceline.protocol.wire.MovedCommits;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.Authorizer;
 import dev.fenceline.engine.access.BlockBudget;
@@ -300,10 +301,16 @@ public final class ZoneMoveRequests {
         }
       }
       case RECORD_COMMITS -> {
-        // After the end, a restore of the source may have left these decisions undecided.
-        if (move.state() == ZoneMove.State.OPEN || state.restores.isSuspended()) {
-          status.setRecordedCommits(request.getRecordCommits());
-          if (request.getRecordCommits().hasPrunedTimestamp()) {
+        ZoneSeal seal = state.ownership.findSeal(move);
+        // A restore that has lost the seal may have left these decisions undecided.
+        if (!isCancelled
+            && (seal == null
+                || state.restores.isSuspended()
+                || !state.restores.isVoid(move.source(), seal.getEpoch(), seal.getSequence()))) {
+          MovedCommits names = request.getRecordCommits();
+          status.setRecordedCommits(names);
+          names.getCommitsList().forEach(name -> state.decisions.copies.retainName(move, name));
+          if (names.getIsLast()) {
             state.zoneMoves.updateRow(move).setHasCommitNames(true);
           }
         }

@@ -53,7 +53,11 @@ public final class Rebase {
       throws DivergenceException {
     for (int index = 0; index < results.size(); index++) {
       Result result = parseResult(results.get(index));
-      if (result.hasApplied() && !isProcessed(receipt, result.getApplied())) {
+      // A page without origins is from the move's source, so the lost history may not have had it.
+      List<ResultOrigin> pageOrigins = result.getZoneMove().getImportedPage().getOriginsList();
+      if (result.hasApplied()
+          ? !isProcessed(receipt, result.getApplied().getOriginsList())
+          : !pageOrigins.isEmpty() && !isProcessed(receipt, pageOrigins)) {
         checkAcceptance(receipt);
         return index;
       }
@@ -78,12 +82,12 @@ public final class Rebase {
         || (origin != null && origin.getSequence() <= sequence);
   }
 
-  private boolean isProcessed(Receipt receipt, Applied applied) throws DivergenceException {
+  private boolean isProcessed(Receipt receipt, List<ResultOrigin> origins) throws DivergenceException {
     if (Restores.getRestartEpoch(receipt) <= epoch) {
       // A backup from the middle of an import has kept this block of the consumer's own history.
       return receipt.getSequence() <= sequence;
     }
-    ResultOrigin origin = findOrigin(applied.getOriginsList());
+    ResultOrigin origin = findOrigin(origins);
     if (origin != null && origin.getSequence() <= sequence) {
       return true;
     }

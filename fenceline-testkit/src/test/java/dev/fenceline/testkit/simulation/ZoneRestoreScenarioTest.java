@@ -1,5 +1,6 @@
 package dev.fenceline.testkit.simulation;
 
+import dev.fenceline.client.Compensation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
@@ -65,22 +66,17 @@ class ZoneRestoreScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No group has the record of the effects to reverse",
-      withExceptions = AssertionError.class)
   void compensatesAPartThatOnlyTheTargetHas(@TempDir Path directory) {
     List<DecisionId> decisions = List.of(findDecisionIn(0), findDecisionIn(1));
     ZoneMove move = loseMovedCommit(decisions, directory);
+    FencelineClient client = cluster.getCoordinator(0).getClient();
 
-    var compensation =
-        cluster.getCoordinator(0).getClient().compensate(decisions.get(move.source()));
-    cluster.runUntil(Scenario.TIMEOUT, "the compensation ends", compensation::isDone);
-
-    if (compensation.isCompletedExceptionally()
-        && !compensation.exceptionNow().toString().contains("EFFECTS_LOST")) {
-      throw new IllegalStateException(compensation.exceptionNow());
+    for (int callCount = 0; callCount < 2; callCount++) {
+      assertThat(scenario.awaitResult(client.compensate(decisions.get(move.source()))).status())
+          .isEqualTo(Compensation.Status.REVERSED);
+      assertThat(scenario.awaitResult(client.readResource(getAccount(move.source()))).balance())
+          .isZero();
     }
-    assertThat(compensation).isCompleted();
   }
 
   /** Commits the decision of each group, moves a zone, and restores its source. */

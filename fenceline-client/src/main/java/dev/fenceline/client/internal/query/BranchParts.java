@@ -43,6 +43,9 @@ public final class BranchParts {
   /** By group, the answers whose part is missing and has a repair. */
   final SortedMap<Integer, AppliedEffectsAnswer> repairs = new TreeMap<>();
 
+  /** By group, the effects of a missing part that zone moves have copied to other groups. */
+  final SortedMap<Integer, Applied> movedEffects = new TreeMap<>();
+
   /** By group, why it gave no answer. */
   final SortedMap<Integer, Throwable> failures = new TreeMap<>();
 
@@ -174,11 +177,14 @@ public final class BranchParts {
     if (answer.getIsRemainderMissing()) {
       lostGroups.add(group);
     }
+    if (answer.hasMovedEffects()) {
+      movedEffects.put(group, answer.getMovedEffects());
+    }
     if (answer.getAppliedCount() > 0) {
       appliedParts.put(group, answer);
     } else if (answer.hasRepair()) {
       repairs.put(group, answer);
-    } else if (Restores.findPart(outcome, group).isPresent()) {
+    } else if (!answer.hasMovedEffects() && Restores.findPart(outcome, group).isPresent()) {
       unrecordedGroups.add(group);
     }
     return this;

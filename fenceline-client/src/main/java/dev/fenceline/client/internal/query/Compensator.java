@@ -119,7 +119,7 @@ public final class Compensator {
             repaired -> {
               SortedMap<Integer, Reversal> reversalsByGroup = new TreeMap<>();
               Stream.concat(reversals.stream(), repaired.stream().flatMap(Optional::stream))
-                  .forEach(reversal -> reversalsByGroup.put(reversal.group(), reversal));
+                  .forEach(reversal -> reversalsByGroup.merge(reversal.group(), reversal, Reversal::mergeWith));
               if (repaired.contains(Optional.<Reversal>empty())
                   && reversalsByGroup.values().stream().allMatch(Reversal::mayBecomeEmpty)) {
                 addMarker(original, reversalsByGroup);
@@ -168,6 +168,8 @@ public final class Compensator {
       throw createMissingRecordFailure(parts.unrecordedGroups.first());
     }
     List<Reversal> reversals = new ArrayList<>();
+    parts.movedEffects.forEach(
+        (group, applied) -> reversals.add(Reversal.createReversal(group, applied)));
     parts.appliedParts.forEach(
         (group, answer) -> {
           if (answer.getIsCompensationMissing()) {

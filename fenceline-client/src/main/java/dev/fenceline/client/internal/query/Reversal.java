@@ -1,5 +1,6 @@
 package dev.fenceline.client.internal.query;
 
+import java.util.stream.Stream;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.effect.Effect;
@@ -185,6 +186,16 @@ public record Reversal(int group, List<Step> steps, List<Effect.ExternalCommand>
   /** Returns whether a remainder can skip every step without a replacement. */
   boolean mayBecomeEmpty() {
     return steps.stream().allMatch(step -> step.isSkippable() && step.replacement() == null);
+  }
+
+  /** Requires a reversal of the same group, on other resources. */
+  Reversal mergeWith(Reversal other) {
+    return new Reversal(
+        group,
+        Stream.concat(steps.stream(), other.steps.stream())
+            .sorted(Comparator.comparingInt(step -> getPhase(step.effect())))
+            .toList(),
+        Stream.concat(commands.stream(), other.commands.stream()).toList());
   }
 
   Reversal withEffect(Effect effect) {

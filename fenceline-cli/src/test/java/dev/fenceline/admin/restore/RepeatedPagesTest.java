@@ -1,0 +1,51 @@
+package dev.fenceline.admin.restore;
+
+import java.util.ArrayList;
+import dev.fenceline.protocol.wire.BlockResults;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.restore.Rebase;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.client.stream.StreamBlock;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.fenceline.client.stream.VerifiedBlock;
+import dev.fenceline.client.delivery.ZoneRecordPage;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Restores the target of a move from before it, so that its record repeats the pages. */
+class RepeatedPagesTest extends MovedZoneTestBase {
+  RepeatedPagesTest() {
+    super(ProtocolVersion.LATEST);
+  }
+
+  /** A consumer that has started from a state copy has a later position, but has seen no page. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversOnlyThePagesAfterTheConsumersPosition(boolean followsMove) throws Exception {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    List.of(1, 1, 2).forEach(cluster::appendBlock);
+    int sequence = getSequence(1);
+    moveZone(0, 1);
+    sequence = followsMove ? getSequence(1) : sequence;
+    cluster.recordBlocks(1);
+    restoreGroup(1, 1);
+    resumeGroups(List.of());
+
+    var rebase = new Rebase(cluster.config, cluster.getVerifier().getKeyring(), 1, sequence);
+    List<ZoneRecordPage> pages = new ArrayList<>();
+    boolean isRebasing = true;
+    for (BlockResults results : cluster.groups.get(1).blocks.subList(1, getSequence(1))) {
+      var block =
+          new StreamBlock(
+              Receipt.parseFrom(results.getReceipt()), results.getReceipt(), results.getResultsList());
+      int index = isRebasing ? rebase.findFirstNewResult(block.receipt(), block.results()) : 0;
+      isRebasing = index == Rebase.NO_NEW_RESULT;
+      pages.addAll(
+          new VerifiedBlock(block, isRebasing ? block.results().size() : index, null)
+              .listZoneRecords());
+    }
+
+    assertThat(isRebasing).isFalse();
+    assertThat(pages).hasSize(followsMove ? 0 : 1);
+  }
+}
