@@ -10,6 +10,9 @@ A copy named no move, so its consumer applied the pages and skipped the commits.
 
 Omitting the pages in the stream would need no field, but is wrong: a consumer whose position precedes the move gets them in the same repeated blocks, and needs them.
 
+**An application that ignored the field** still had the bug. A page that the acceptance repeats from the record now names its lost block, as an `Applied` result does, and the subscription omits it if its position covers that block (`RepeatedPagesTest`).
+A page from the source has no such block. A consumer that is past it is past the record too, and stops with `COMMITS_LOST`.
+
 **Limit.** A copy that 0.3.0 made has no such id. Repeat `copy-state` on that shard.
 
 **Test.** `RestoredStandbyIT.keepsAMovedZoneInAShardThatStartedFromACopy`.

@@ -5,5 +5,5 @@
 - **Cause:** a group knows no ports, so it recognized a shard's removal only by its hold.
 - **Fix:** the change has `discards_undelivered_blocks`, and the group records that removal like the other. Version 4 has no such field, so the command refuses the option until the upgrade is finalized.
 - **Rejected, by reasoning:** recording every removed consumer. The log omits the first cluster file, so a revoked application would need a waiver too.
-- **Open:** a removal from before version 5. No result shows its generation, so the acceptance cannot tell whether a backup or a record reaches it.
-- **Test:** `StandbyRecordsTest.refusesARecordThatEndsBeforeTheRemovalOfAnotherShard`.
+- **A removal under version 4** left no trace in any result, so the acceptance reads it from the membership log. It asks unless the backup has rules version 5. So it also asks needlessly, for a backup between that change and the upgrade, or a revoked application of the first cluster file.
+- **Test:** `StandbyRecordsTest.refusesARecordThatEndsBeforeTheRemovalOfAnotherShard`, `UnmarkedRemovalTest`.

@@ -14,5 +14,5 @@
   `ZoneExport` adds a name for each commit that writes the zone. The acceptance gives a restored target the names again. An ended move takes no names, since a restore may have left them undecided.
 - **Cost:** every move reads the source's retained blocks once, so it takes longer in a busy group. Each commit in the zone during the copy adds its name to the pages.
   On 3 shared cores, a whole command took 5.2 s with about 1,070 source blocks, and paused the zone for 30 ms. A long history is not measured.
-- **What remains:** a move of version 4 has no names, and the target prunes them with its blocks. Nothing else that survives names those decisions.
+- **What remains:** a move of version 4 has no names, and the target prunes them with its blocks. [A later fix](bug-restore-pruned-names.md) ends both.
 - **Test:** `MovedZoneRestoreTest.keepsTheWinnersOfAMoveThatIsInterruptedAfterItsActivation` and `keepsTheWinnersAfterARestoreOfTheTargetAndThenOfTheSource`, `LostShardMoveRestoreTest`, and `models/moved_commits.pml`. The simulator accepts a move's waiver only if its groups prune.
