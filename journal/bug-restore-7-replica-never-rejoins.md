@@ -15,6 +15,8 @@ longer does.
 **Test.** `GroupRestartTests.asksForAnEmptyDiskIfItsCommitsAreFromTheDroppedHistory`. The original script expects
 `ACTIVE` without an operator. Its replacement expects the cause, empties the directory, and then expects `ACTIVE`.
 
-**Cost.** The operator must empty the directory.
+**A later fix** ends the manual step. At its start, a replica compares its log and its checkpoint with the signed restores. If one supersedes them, it archives the directory as `restore` does, and rejoins on an empty one.
+That answers both objections: nothing is deleted, and no dropped checkpoint is offered. An unsigned restore still stops it, since giving that up needs the original directories.
+`AbandonedRestoreIT.rejoinsFromAnOriginalDirectoryAfterTheAcceptance` replaces a test of the agreement layer alone, which owns no files.
 
-**Open.** `GroupRestartTests.rejoinsWithCommitsFromTheDroppedHistory` requires a rejoin without the operator, and is expected to fail.
+**Cost.** The archive takes space until the operator deletes it. A replica that is running when it learns of the restore needs one restart.

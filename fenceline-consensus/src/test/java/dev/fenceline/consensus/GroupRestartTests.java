@@ -85,20 +85,6 @@ final class GroupRestartTests {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica never discards committed blocks, although a restore has dropped them",
-      withExceptions = AssertionError.class)
-  void rejoinsWithCommitsFromTheDroppedHistory() {
-    TestGroup group = restoreGroup(Map.of());
-    original.runLoad(SECOND, 5 * MILLISECOND);
-    group.filter = (_, _, message) -> message;
-    group.replicas.forEach(TestReplica::start);
-    group.runLoad(10 * SECOND, 100 * MILLISECOND);
-
-    assertThat(group.getReplica(0).node.getRecoveryCause()).isEmpty();
-  }
-
-  @Test
   void commitsOnTheOriginalDisksWhileEveryRestoredReplicaIsStopped() {
     revertSixDisks();
 

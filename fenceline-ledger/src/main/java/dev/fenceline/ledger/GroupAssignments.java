@@ -1,13 +1,8 @@
 package dev.fenceline.ledger;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import dev.fenceline.protocol.ProtocolVersion;
-import dev.fenceline.protocol.wire.RemovedShard;
 import dev.fenceline.ledger.state.GroupState;
 import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.GroupConfigs;
 import dev.fenceline.protocol.config.MembershipLog;
@@ -15,9 +10,14 @@ import dev.fenceline.protocol.wire.LedgerAssignment;
 import dev.fenceline.protocol.wire.MemberChange;
 import dev.fenceline.protocol.wire.MemberEntry;
 import dev.fenceline.protocol.wire.MembershipChange;
+import dev.fenceline.protocol.wire.RemovedShard;
 import dev.fenceline.protocol.wire.SignedChange;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +74,9 @@ public final class GroupAssignments {
   }
 
   /**
-   * Lists the changes of protocol version 4 that may have taken a shard from {@code group} without a
-   * hold, since the last one that has added a shard. No group has recorded those. The log omits the
-   * first cluster file, so a consumer that no earlier change names may have been such a shard.
+   * Lists the changes of protocol version 4 that may have taken a shard from {@code group} without
+   * a hold, since the last one that has added a shard. No group has recorded those. The log omits
+   * the first cluster file, so a consumer that no earlier change names may have been such a shard.
    */
   public static List<RemovedShard> listUnmarkedRemovals(ClusterConfig config, int group) {
     List<RemovedShard> removals = new ArrayList<>();
@@ -100,7 +100,8 @@ public final class GroupAssignments {
       } else if (!isShard
           && Objects.requireNonNullElse(wasShard, !isApplication)
           && !member.getHoldsUndeliveredBlocks()
-          && config.log().truncateTo(change.getGeneration()).getProtocolVersion() == ProtocolVersion.V4) {
+          && config.log().truncateTo(change.getGeneration()).getProtocolVersion()
+              == ProtocolVersion.V4) {
         removals.add(
             RemovedShard.newBuilder()
                 .setConsumer(consumer.index())

@@ -1,14 +1,10 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.ledger.GroupAssignments;
-import dev.fenceline.protocol.wire.RestoreProgress;
-import java.util.stream.Stream;
-import dev.fenceline.protocol.wire.StatePage;
-import dev.fenceline.protocol.wire.ZoneCopyState;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.ledger.GroupAssignments;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.effect.Effect;
@@ -22,10 +18,13 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.ReinstatedHeads;
 import dev.fenceline.protocol.wire.RemovedShard;
 import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreProgress;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResultOrigin;
+import dev.fenceline.protocol.wire.StatePage;
 import dev.fenceline.protocol.wire.Vote;
+import dev.fenceline.protocol.wire.ZoneCopyState;
 import dev.fenceline.protocol.wire.ZoneMovePhase;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import dev.fenceline.protocol.wire.ZoneSeal;
@@ -43,6 +42,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,7 +155,8 @@ final class CertifiedChain {
             progress.getRemovedShardsList().stream(),
             progress.getHasVersion5Backup() || !records.hasRecord()
                 ? Stream.empty()
-                : GroupAssignments.listUnmarkedRemovals(session.getConfig(), head.getGroup()).stream())
+                : GroupAssignments.listUnmarkedRemovals(session.getConfig(), head.getGroup())
+                    .stream())
         .filter(removed -> removed.getGeneration() > recordedGeneration)
         .toList();
   }

@@ -1,12 +1,12 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.protocol.wire.Certificate;
-import dev.fenceline.protocol.wire.RestoreAnswer;
-import dev.fenceline.protocol.wire.RestoreInspection;
-import dev.fenceline.protocol.certificate.VoteCertificates;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreAnswer;
+import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.Result;
 import java.io.IOException;
 
@@ -30,8 +30,8 @@ public final class GroupScanner {
   private GroupScanner() {}
 
   /**
-   * Visits the results that a group retains beyond their blocks, and returns the receipt of its last
-   * answer. It must follow the scan of the blocks, since pruning continues.
+   * Visits the results that a group retains beyond their blocks, and returns the receipt of its
+   * last answer. It must follow the scan of the blocks, since pruning continues.
    */
   public static Receipt scanRetainedResults(Inspector inspector, ResultVisitor visitor)
       throws IOException {

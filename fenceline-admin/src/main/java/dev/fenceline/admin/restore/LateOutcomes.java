@@ -5,6 +5,7 @@ import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -93,10 +95,18 @@ public final class LateOutcomes {
 
   /** Imports the outcomes in {@code files} that rest on a block which a signed restore has lost. */
   void importFiles(CertificateSource files) throws IOException {
+    importFiles(files, _ -> true);
+  }
+
+  /** Ignores the certificates of other decisions than the selected ones, also invalid ones. */
+  void importFiles(CertificateSource files, Predicate<DecisionKey> isSelected) throws IOException {
     Set<ImportedOutcome> outcomes = new LinkedHashSet<>();
     List<String> invalidFiles = new ArrayList<>();
     files.visitCertificates(
         (fileName, certificate) -> {
+          if (!isSelected.test(parseDecision(certificate))) {
+            return;
+          }
           try {
             Verdict verdict =
                 session.access.verifySavedCertificate(certificate).result().getVerdict();
@@ -125,6 +135,15 @@ public final class LateOutcomes {
     }
   }
 
+  /** Returns the unverified decision, or the default instance for a malformed certificate. */
+  private static DecisionKey parseDecision(Certificate certificate) {
+    try {
+      return VoteCertificates.parseAnyFormat(certificate).result().getVerdict().getDecision();
+    } catch (IllegalArgumentException _) {
+      return DecisionKey.getDefaultInstance();
+    }
+  }
+
   private boolean isLost(Receipt receipt) {
     return session.getLog().listRestores(receipt.getGroup()).stream()
         .anyMatch(restore -> Restores.isLost(restore, receipt.getEpoch(), receipt.getSequence()));
@@ -132,12 +151,13 @@ public final class LateOutcomes {
 
   /** Safe to repeat: it also completes the marks of an interrupted call. */
   void importOutcomes(Collection<ImportedOutcome> outcomes) throws IOException {
+    ShardMap shardMap = session.readShardMap();
     Map<Integer, List<ImportedOutcome>> outcomesByHome =
         outcomes.stream()
             .sorted(ORDER)
             .collect(
                 Collectors.groupingBy(
-                    dropped -> session.getConfig().getGroup(dropped.getDecision().getHome()),
+                    dropped -> shardMap.getGroup(dropped.getDecision().getHome()),
                     TreeMap::new,
                     Collectors.toList()));
     outcomesByHome.keySet().removeIf(session.getLog()::isExcluded);

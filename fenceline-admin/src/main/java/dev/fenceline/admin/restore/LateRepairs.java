@@ -1,11 +1,13 @@
 package dev.fenceline.admin.restore;
 
 import dev.fenceline.admin.receipt.CertificateSource;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AcceptedRestore;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.GroupPlan;
 import dev.fenceline.protocol.wire.MissingPart;
+import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RecoveryPlan;
 import dev.fenceline.protocol.wire.RecoveryRecord;
@@ -93,6 +95,7 @@ public final class LateRepairs {
     repairs.readPlans(clusterRoot, isSelected);
 
     repairs.readEffects(files);
+    repairs.importCompensations(files);
     List<PartStatus> statuses = new ArrayList<>();
     for (Map.Entry<Integer, PlannedParts> planned : repairs.partsByGroup.entrySet()) {
       statuses.addAll(repairs.repairGroup(planned.getKey(), planned.getValue()));
@@ -163,6 +166,30 @@ public final class LateRepairs {
                                 : missing)));
   }
 
+  /**
+   * The history that supplies a part may be the only source of its compensation. If the home
+   * refuses that, the part is not repaired either.
+   */
+  private void importCompensations(CertificateSource files) throws IOException {
+    Set<DecisionKey> compensations =
+        partsByGroup.values().stream()
+            .flatMap(planned -> planned.parts.keySet().stream())
+            .map(Restores::getCompensation)
+            .collect(Collectors.toSet());
+    var late = new LateOutcomes(session);
+    late.importFiles(files, compensations::contains);
+    for (LateOutcomes.Refusal refusal : late.listRefusals()) {
+      if (refusal.dropped().getOutcome().getKind() == OutcomeKind.COMMITTED) {
+        DecisionKey original =
+            refusal.dropped().getDecision().toBuilder().clearIsCompensation().build();
+        for (PlannedParts planned : partsByGroup.values()) {
+          planned.parts.computeIfPresent(
+              original, (_, missing) -> missing.toBuilder().clearPart().build());
+        }
+      }
+    }
+  }
+
   private static MissingPart addEffects(MissingPart missing, int group, SuppliedBranch supplied) {
     MissingPart.Builder complete = missing.toBuilder();
     complete.getOutcomeBuilder().setBranch(supplied.branch());
@@ -173,11 +200,12 @@ public final class LateRepairs {
   }
 
   private List<PartStatus> repairGroup(int group, PlannedParts planned) throws IOException {
+    ShardMap shardMap = session.readShardMap();
     // A suspended home may yet get back the compensation of its decision.
     for (int homeGroup :
         planned.parts.values().stream()
             .filter(missing -> !missing.getPart().isEmpty())
-            .map(missing -> session.getConfig().getGroup(missing.getDecision().getHome()))
+            .map(missing -> shardMap.getGroup(missing.getDecision().getHome()))
             .filter(home -> !session.getLog().isExcluded(home))
             .distinct()
             .toList()) {

@@ -55,7 +55,10 @@ final class MovedZones {
   static boolean hasUnnamedMove(
       MembershipLog log, RecoveryRecord recovery, int group, long commitTimestamp) {
     return !listSelectors(
-            log, group, commitTimestamp, (move, _) -> !recovery.getNamedMoveIdsList().contains(move.id()))
+            log,
+            group,
+            commitTimestamp,
+            (move, _) -> !recovery.getNamedMoveIdsList().contains(move.id()))
         .isEmpty();
   }
 

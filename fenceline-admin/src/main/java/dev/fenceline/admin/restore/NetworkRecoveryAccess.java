@@ -1,6 +1,5 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.server.storage.backup.BackupState;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.GroupStatuses;
 import dev.fenceline.admin.membership.ChangePublisher;
@@ -32,6 +31,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.server.storage.backup.BackupManifest;
+import dev.fenceline.server.storage.backup.BackupState;
 import dev.fenceline.server.storage.backup.Backups;
 import dev.fenceline.server.storage.rocks.ReadOnlyState;
 import dev.fenceline.transport.NettyNode;
@@ -89,7 +89,9 @@ public final class NetworkRecoveryAccess implements RecoveryAccess, AutoCloseabl
 
   @Override
   public List<BackupState> listBackups(int group) {
-    return backupStatesByGroup.getOrDefault(group, List.of()).stream().map(BackupState::new).toList();
+    return backupStatesByGroup.getOrDefault(group, List.of()).stream()
+        .map(BackupState::new)
+        .toList();
   }
 
   @Override

@@ -1,12 +1,10 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.server.storage.backup.BackupState;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
-import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.LedgerRecordPage;
 import dev.fenceline.protocol.wire.LedgerRecordQuery;
@@ -15,12 +13,12 @@ import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.server.storage.backup.BackupState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 
 /** The operator's requests to the groups and to the external service. */
 public interface RecoveryAccess extends GroupScanner.PageReader {

@@ -1,12 +1,11 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.protocol.restore.MovedParts;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.restore.MovedParts;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AttemptSettlement;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionState;
@@ -17,6 +16,7 @@ import dev.fenceline.protocol.wire.RecoveryPlan;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -201,7 +201,8 @@ final class RecoveryPlanner {
     } else if (!state.getIsPartMissing()) {
       missing.addAllMovedSelectors(
           MovedZones.listSelectors(log, group, outcome.getCommitTimestamp(), part));
-      findMovedEffects(decision, group, outcome.getCommitTimestamp()).ifPresent(missing::setMovedEffects);
+      findMovedEffects(decision, group, outcome.getCommitTimestamp())
+          .ifPresent(missing::setMovedEffects);
       if (suspended.allowsRepairs()
           && outcome.getCommitTimestamp() > suspended.keptTimestamp()
           && !decision.key.getIsCompensation()) {
@@ -215,7 +216,9 @@ final class RecoveryPlanner {
         : missing;
   }
 
-  /** Returns nothing unless each move that may have copied effects of the part names its commits. */
+  /**
+   * Returns nothing unless each move that may have copied effects of the part names its commits.
+   */
   private Optional<Applied> findMovedEffects(
       ScannedDecision decision, int group, long commitTimestamp) {
     return MovedZones.hasUnnamedMove(scan.config().log(), scan.recovery(), group, commitTimestamp)

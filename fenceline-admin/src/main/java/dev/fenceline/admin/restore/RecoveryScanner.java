@@ -1,13 +1,12 @@
 package dev.fenceline.admin.restore;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
@@ -34,11 +33,13 @@ import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import dev.fenceline.protocol.wire.ZoneRecords;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -51,14 +52,16 @@ final class RecoveryScanner {
   private final RecoverySources sources;
   private final RecoverySession session;
   private final ClusterConfig config;
+  private final ShardMap shardMap;
   private final Map<DecisionKey, ScannedDecision> decisions = new LinkedHashMap<>();
   private final UndeclaredAttempts undeclaredAttempts = new UndeclaredAttempts();
   private final Set<Integer> recordedMoveIds = new HashSet<>();
 
-  RecoveryScanner(RecoverySources sources) {
+  RecoveryScanner(RecoverySources sources) throws IOException {
     this.sources = sources;
     session = sources.session;
     config = session.getConfig();
+    shardMap = session.readShardMap();
   }
 
   /**
@@ -545,6 +548,6 @@ final class RecoveryScanner {
   }
 
   private int getHomeGroup(DecisionKey key) {
-    return config.getGroup(key.getHome());
+    return shardMap.getGroup(key.getHome());
   }
 }

@@ -6,6 +6,8 @@ import dev.fenceline.protocol.certificate.CertificateVerifier;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.config.ShardMap;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.CommitProof;
@@ -19,7 +21,6 @@ import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.WinnerPart;
-import dev.fenceline.protocol.wire.ZoneCopyState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,19 @@ final class RecoverySession {
 
   MembershipLog getLog() {
     return getConfig().log();
+  }
+
+  /** The target of an open move decides in its zone from its activation on. */
+  ShardMap readShardMap() throws IOException {
+    ShardMap shardMap = getConfig().getShardMap();
+    ZoneMove open = shardMap.findOpenMove();
+    boolean isActivated =
+        open != null
+            && getLog().getProtocolVersion().usesEveryRestoreSource()
+            && !getLog().isExcluded(open.target())
+            && inspectZoneCopies(open.target()).getZoneCopiesList().stream()
+                .anyMatch(copy -> copy.getMoveId() == open.id() && copy.hasSeal());
+    return isActivated ? shardMap.withCompletedMove(open.id()) : shardMap;
   }
 
   int getRecoveryGeneration() {

@@ -1,7 +1,5 @@
 package dev.fenceline.admin.restore;
 
-import java.util.Set;
-import java.util.TreeSet;
 import dev.fenceline.admin.receipt.CertificateSource;
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.protocol.certificate.InvalidCertificateException;
@@ -30,8 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -227,7 +227,7 @@ final class RecoverySources {
       if (chain.head.answer().getProgress().getKeptTimestamp() < seal.getTimestamp()
           && !chain.isRecordComplete
           && !recordedMoveIds.contains(move.id())
- && !new ZonePages(this, move).readCopy(move.target()).getHasCommitNames()) {
+          && !new ZonePages(this, move).readCopy(move.target()).getHasCommitNames()) {
         report.addIncomplete(
             RecoverySource.ofZoneMove(move),
             "the backup of group=%d precedes it, and neither group=%d nor a complete record names the commits between them. Restore a backup from after the move"

@@ -2,6 +2,7 @@ package dev.fenceline.admin.restore;
 
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
@@ -180,11 +181,12 @@ final class Repairs {
    * repairs first, but a later restore can lose that abort.
    */
   private Set<DecisionKey> findCompensated(Stream<DecisionKey> decisions) throws IOException {
+    ShardMap shardMap = session.readShardMap();
     Set<DecisionKey> compensated = new HashSet<>();
     Map<Integer, List<DecisionKey>> decisionsByHome =
         decisions.collect(
             Collectors.groupingBy(
-                decision -> session.getConfig().getGroup(decision.getHome()),
+                decision -> shardMap.getGroup(decision.getHome()),
                 TreeMap::new,
                 Collectors.toList()));
     decisionsByHome.keySet().removeIf(session.getLog()::isExcluded);

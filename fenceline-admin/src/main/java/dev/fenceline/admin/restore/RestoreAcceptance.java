@@ -108,8 +108,8 @@ public final class RestoreAcceptance {
               && recovery
                   .getRestoresList()
                   .containsAll(suspended.stream().map(RestoreAcceptance::describeRestore).toList())
- // Only a command that has opened the sources finds the pages of such a zone.
- && !ZoneRecovery.lacksReturnedZone(session, suspended);
+              // Only a command that has opened the sources finds the pages of such a zone.
+              && !ZoneRecovery.lacksReturnedZone(session, suspended);
       report.openFiles("accept", suspended, isContinued);
       if (suspended.isEmpty() || report.isRefused()) {
         return report;
@@ -125,13 +125,14 @@ public final class RestoreAcceptance {
         if (zones != null) {
           zones.activateReturnedZones();
         }
-        List<PartStatus> statuses = execution.commitRepairs();
-        recordInfeasibleRepairs(plan, statuses, heads.values());
+        // A late compensation must precede the repair that it prevents.
         LateOutcomes late = new LateOutcomes(session);
         late.importOutcomes(plan.getDroppedOutcomesList());
         if (isContinued) {
           late.importFiles(files);
         }
+        List<PartStatus> statuses = execution.commitRepairs();
+        recordInfeasibleRepairs(plan, statuses, heads.values());
         report.addResults(LateRepairs.expireOutdatedRepairs(session, clusterRoot, statuses), late);
         execution.resumeGroups();
         ExcludedAttempts.endReservations(session);

@@ -1,29 +1,29 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.server.storage.backup.BackupState;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.crypto.MerkleTree;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.DecisionKey;
-import org.jspecify.annotations.Nullable;
+import dev.fenceline.protocol.wire.GroupPlan;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.protocol.wire.StatePage;
 import dev.fenceline.protocol.wire.StateRecords;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.ZoneDecision;
-import com.google.protobuf.ByteString;
-import dev.fenceline.client.stream.StreamBlock;
-import dev.fenceline.protocol.crypto.Digests;
-import dev.fenceline.protocol.crypto.MerkleTree;
-import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.BlockResults;
-import dev.fenceline.protocol.wire.GroupPlan;
-import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Restore;
+import dev.fenceline.server.storage.backup.BackupState;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup has up to the restore point of an earlier restore that has dropped its checkpoint.
@@ -33,7 +33,8 @@ import java.util.Optional;
  * @param end the earlier restore, which has kept more
  * @param state replaces the first blocks, if the backup has pruned them
  */
-record SavedRecord(BackupState backup, Restore start, Restore end, BackupState.@Nullable Rewound state) {
+record SavedRecord(
+    BackupState backup, Restore start, Restore end, BackupState.@Nullable Rewound state) {
   /** Returns the longest record in the operator's backups of which no plan has dropped a block. */
   static Optional<SavedRecord> findRecord(
       RecoveryAccess access, Receipt head, EarlierRecoveries earlier) throws IOException {
@@ -81,7 +82,8 @@ record SavedRecord(BackupState backup, Restore start, Restore end, BackupState.@
       }
       if (record.hasCompensation()) {
         results.add(
-            createVerdict(Restores.getCompensation(record.getDecision()), record.getCompensation()));
+            createVerdict(
+                Restores.getCompensation(record.getDecision()), record.getCompensation()));
       }
     }
     records.getPartsList().stream()
@@ -94,7 +96,8 @@ record SavedRecord(BackupState backup, Restore start, Restore end, BackupState.@
     try {
       return StateRecords.parseFrom(page.getRecords());
     } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalArgumentException("malformed state page: index=" + page.getIndex(), exception);
+      throw new IllegalArgumentException(
+          "malformed state page: index=" + page.getIndex(), exception);
     }
   }
 
@@ -159,9 +162,7 @@ record SavedRecord(BackupState backup, Restore start, Restore end, BackupState.@
             ? start.getKeptReceiptHash()
             : readReceipt(getBaseSequence() + 1).getParentReceiptHash();
     ResultOrigin last = describeBase();
-    for (long sequence = getBaseSequence() + 1;
-        sequence <= end.getKeptSequence();
-        sequence++) {
+    for (long sequence = getBaseSequence() + 1; sequence <= end.getKeptSequence(); sequence++) {
       BlockResults block = readBlock(sequence);
       Receipt receipt = Receipt.parseFrom(block.getReceipt());
       last = LedgerHistory.describeBlock(receipt);

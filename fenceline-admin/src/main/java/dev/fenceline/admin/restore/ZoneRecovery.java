@@ -1,15 +1,13 @@
 package dev.fenceline.admin.restore;
 
-import java.util.stream.Collectors;
-import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.admin.restore.RecoverySession.Inspection;
 import dev.fenceline.admin.zone.MovedCommitCopy;
 import dev.fenceline.admin.zone.ZoneTransfer;
 import dev.fenceline.protocol.config.ZoneMove;
-import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Certificate;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreRequest;
+import dev.fenceline.protocol.wire.ResultOrigin;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
@@ -20,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Makes the restored groups agree with the others on who serves each zone. */
 final class ZoneRecovery {
@@ -98,7 +97,8 @@ final class ZoneRecovery {
       if (preparedMoveIds.add(move.id())) {
         createTransfer(move).prepareTarget();
       }
-      createTransfer(move).importPage(recorded.getImportedPage().toBuilder().addOrigins(origin).build());
+      createTransfer(move)
+          .importPage(recorded.getImportedPage().toBuilder().addOrigins(origin).build());
     }
   }
 
@@ -141,7 +141,9 @@ final class ZoneRecovery {
     }
   }
 
-  /** Returns whether one of the {@code suspended} groups may still lack a zone that has returned. */
+  /**
+   * Returns whether one of the {@code suspended} groups may still lack a zone that has returned.
+   */
   static boolean lacksReturnedZone(RecoverySession session, List<Inspection> suspended)
       throws IOException {
     List<ZoneMove> moves = session.getLog().listZoneMoves();
@@ -150,7 +152,9 @@ final class ZoneRecovery {
       Set<Integer> moveIds =
           moves.stream()
               .filter(move -> move.target() == group && move.state() == ZoneMove.State.COMPLETED)
-              .filter(move -> moves.stream().anyMatch(out -> out.source() == group && out.id() < move.id()))
+              .filter(
+                  move ->
+                      moves.stream().anyMatch(out -> out.source() == group && out.id() < move.id()))
               .map(ZoneMove::id)
               .collect(Collectors.toSet());
       if (!moveIds.isEmpty()
@@ -173,10 +177,13 @@ final class ZoneRecovery {
       if (sources.heads.keySet().containsAll(List.of(move.source(), move.target()))) {
         new MovedCommitCopy(
                 session.access,
-                inspection -> session.access.awaitResult(session.submitInspection(move.source(), inspection)),
+                inspection ->
+                    session.access.awaitResult(session.submitInspection(move.source(), inspection)),
                 createTransfer(move),
                 move)
-            .copyMissingNames(session.getConfig(), Objects.requireNonNull(session.getLog().findZoneSeal(move.id())));
+            .copyMissingNames(
+                session.getConfig(),
+                Objects.requireNonNull(session.getLog().findZoneSeal(move.id())));
       }
     }
   }

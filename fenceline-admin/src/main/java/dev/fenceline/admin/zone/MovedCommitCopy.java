@@ -1,8 +1,5 @@
 package dev.fenceline.admin.zone;
 
-import dev.fenceline.protocol.restore.MovedParts;
-import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.ZoneSeal;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.restore.GroupScanner;
 import dev.fenceline.protocol.Limits;
@@ -10,15 +7,18 @@ import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.restore.MovedParts;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.MovedCommits;
+import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,8 +72,8 @@ public final class MovedCommitCopy {
   }
 
   /**
-   * For a sealed move: copies the names that the target lacks, after a move of protocol version 4 or
-   * a restore. A source that has lost the seal has other blocks at those sequences.
+   * For a sealed move: copies the names that the target lacks, after a move of protocol version 4
+   * or a restore. A source that has lost the seal has other blocks at those sequences.
    */
   public void copyMissingNames(ClusterConfig config, ZoneSeal seal) throws IOException {
     if (config.log().listRestores(move.source()).stream()
@@ -131,7 +131,8 @@ public final class MovedCommitCopy {
   private void addCommit(WinnerPart commit) throws IOException {
     page.addCommits(commit);
     pageByteCount += commit.getSerializedSize();
-    if (page.getCommitsCount() == Limits.MAX_REQUESTS_PER_BATCH || pageByteCount >= Limits.ZONE_PAGE_BYTES) {
+    if (page.getCommitsCount() == Limits.MAX_REQUESTS_PER_BATCH
+        || pageByteCount >= Limits.ZONE_PAGE_BYTES) {
       transfer.recordCommits(page.build());
       page.clearCommits();
       pageByteCount = 0;

@@ -1,9 +1,7 @@
 package dev.fenceline.admin.zone;
 
-import dev.fenceline.protocol.wire.ZoneSeal;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.delivery.Position;
-import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.config.ZoneMove;
@@ -14,6 +12,7 @@ import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import dev.fenceline.protocol.wire.ZoneMoveStart;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
+import dev.fenceline.protocol.wire.ZoneSeal;
 import dev.fenceline.server.storage.backup.BackupManifest;
 import java.io.IOException;
 import java.time.Duration;
@@ -64,7 +63,9 @@ public final class ZoneMover {
   public ZoneMove startMove(ZoneMoveStart start) throws IOException {
     int generation = access.getConfig().getGeneration();
     checkSourceHasZone(start);
-    Certificate head = inspectGroup(start.getTarget(), RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE));
+    Certificate head =
+        inspectGroup(
+            start.getTarget(), RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE));
     Position position = Position.parseReceipt(head.getProof().getReceipts(0).toByteArray());
     access.publishChange(
         MembershipChange.newBuilder()
@@ -225,8 +226,8 @@ public final class ZoneMover {
   /**
    * From the end on, a restore of both groups needs the pages in the record of the target's shard.
    */
-  private void awaitTargetConsumers(
-      ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source) throws IOException {
+  private void awaitTargetConsumers(ZoneMove move, ZoneTransfer transfer, ZoneMoveStatus source)
+      throws IOException {
     ZoneMoveStatus target = transfer.activateTarget(source.getSeal(), /* isSealInLog= */ false);
     long startNanos = access.getNanos();
     while (!ZoneCopy.isAcknowledged(target, target.getActivationSequence())) {

@@ -1,16 +1,16 @@
 package dev.fenceline.cli.membership;
 
-import dev.fenceline.protocol.config.ClusterDirectory;
-import java.time.Duration;
-import dev.fenceline.admin.zone.NetworkZoneMoveAccess;
-import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.admin.membership.OperatorSession;
 import dev.fenceline.admin.upgrade.MemberVersions;
+import dev.fenceline.admin.zone.NetworkZoneMoveAccess;
+import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.protocol.Names;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.config.MembershipChanges;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -87,7 +87,9 @@ public final class FinalizeUpgradeCommand extends ChangeCommand {
     if (!directory.getConfig().log().listZoneMoves().isEmpty()) {
       printLine("Copying the names of the commits in moved zones, which a restore needs...");
       try (var access = new NetworkZoneMoveAccess(directory, getTimeout())) {
-        var options = new ZoneMover.Options(ZoneMover.Options.DEFAULT_BYTES_PER_SECOND, Duration.ZERO, getTimeout());
+        var options =
+            new ZoneMover.Options(
+                ZoneMover.Options.DEFAULT_BYTES_PER_SECOND, Duration.ZERO, getTimeout());
         new ZoneMover(access, options, (_, _) -> {}).copyMissingNames();
       }
     }

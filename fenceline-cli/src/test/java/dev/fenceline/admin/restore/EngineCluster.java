@@ -1,6 +1,5 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.server.storage.backup.BackupState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -39,6 +38,7 @@ import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.server.storage.backup.BackupState;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,7 +1,5 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.server.storage.backup.BackupState;
-import dev.fenceline.engine.state.StateReader;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.doubles.DigestKeyring;
@@ -33,6 +31,7 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SignedChange;
 import dev.fenceline.server.storage.MemoryStateStore;
 import dev.fenceline.server.storage.StateStore;
+import dev.fenceline.server.storage.backup.BackupState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,23 +1,23 @@
 package dev.fenceline.admin.restore;
 
-import dev.fenceline.protocol.wire.Answer;
-import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.protocol.wire.RestoreRequest;
-import dev.fenceline.client.internal.query.Reversal;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.fenceline.client.internal.query.Reversal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AppliedEffectsAnswer;
 import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -158,7 +158,8 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
     commitInOtherZone(Planner.createLease(0, 10));
     Effect release = new Effect.ReleaseLease(ZONE + "/berth", 10, "vessel");
     Planner.Run run =
-        commitInOtherZone(new Effect.PostLedgerLine(otherZone + "/account", 1, 0, ""), release, createLine(0));
+        commitInOtherZone(
+            new Effect.PostLedgerLine(otherZone + "/account", 1, 0, ""), release, createLine(0));
     Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
     Applied original = cluster.groups.get(0).readAnswer(query).getAppliedEffects().getApplied(0);
     moveZone(0, 1);
@@ -179,9 +180,11 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
   /** The backup has a reservation in the zone, and commits that wait behind it. */
   @CartesianTest
   void appliesNoEffectTwiceInAZoneThatHasReturned(
-      @Values(ints = {0, 1, 40}) int queuedCount, @Values(booleans = {false, true}) boolean isInterrupted)
+      @Values(ints = {0, 1, 40}) int queuedCount,
+      @Values(booleans = {false, true}) boolean isInterrupted)
       throws IOException {
-    planner.startDecision(2, true, List.of(List.of(createLine(2), createLine(0), Planner.createLease(0, 10))));
+    planner.startDecision(
+        2, true, List.of(List.of(createLine(2), createLine(0), Planner.createLease(0, 10))));
     planner.deliverMessages(message -> !message.request().hasCertifiedResults());
     List<Planner.Message> delayed = List.copyOf(planner.messages);
     planner.messages.clear();
@@ -194,7 +197,8 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
     planner.deliverMessages(_ -> true);
     moveZone(0, 1);
     moveZone(1, 0);
-    List<Answer> expected = List.of(readResource(0, ZONE + "/account"), readResource(0, ZONE + "/berth"));
+    List<Answer> expected =
+        List.of(readResource(0, ZONE + "/account"), readResource(0, ZONE + "/berth"));
     assertThat(expected.getFirst().getResource().getBalance()).isEqualTo(1 + queuedCount);
     restoreGroup(0, keptSequence);
     if (isInterrupted) {

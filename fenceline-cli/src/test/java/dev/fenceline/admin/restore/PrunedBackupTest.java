@@ -1,31 +1,34 @@
 package dev.fenceline.admin.restore;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.fenceline.protocol.wire.Answer;
-import java.util.ArrayList;
-import dev.fenceline.protocol.wire.DecisionOutcome;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.wire.HistoryAnswer;
-import dev.fenceline.protocol.wire.HistoryRecord;
-import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import dev.fenceline.protocol.wire.OutcomeKind;
-import dev.fenceline.protocol.ProtocolVersion;
-import dev.fenceline.protocol.wire.Query;
-import dev.fenceline.protocol.wire.ResourceAnswer;
-import java.util.Set;
-import dev.fenceline.client.stream.StateCopier;
-import org.junit.jupiter.api.Test;
-import dev.fenceline.protocol.wire.ZoneMoveStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.fenceline.client.stream.StateCopier;
+import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.Answer;
+import dev.fenceline.protocol.wire.DecisionOutcome;
+import dev.fenceline.protocol.wire.HistoryAnswer;
+import dev.fenceline.protocol.wire.HistoryRecord;
+import dev.fenceline.protocol.wire.OutcomeKind;
+import dev.fenceline.protocol.wire.Query;
+import dev.fenceline.protocol.wire.ResourceAnswer;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 /**
  * Restarts group 0 empty, and accepts that with a backup that has pruned its first blocks and whose
  * checkpoint an earlier restore has dropped. The shard's record is lost.
  */
 class PrunedBackupTest extends MovedZoneTestBase {
-  private static final Set<String> WAIVER_IDS = Set.of("0:external-service", "0:group-1", "0:group-2");
+  private static final Set<String> WAIVER_IDS =
+      Set.of("0:external-service", "0:group-1", "0:group-2");
   private static final String BERTH = "T01/z0/berth";
 
   /** A lease from this time on retains its commit beyond its block. */
@@ -59,7 +62,8 @@ class PrunedBackupTest extends MovedZoneTestBase {
     assertThat(readState(pruned, kept)).isEqualTo(expected);
     assertThat(readBalance(0)).isEqualTo(3);
     assertThat(readOutcome(dropped)).isEqualTo(DecisionOutcome.getDefaultInstance());
-    Answer outcome = cluster.groups.get(0).readAnswer(Query.newBuilder().setOutcome(pruned.getDecision()));
+    Answer outcome =
+        cluster.groups.get(0).readAnswer(Query.newBuilder().setOutcome(pruned.getDecision()));
     assertThat(outcome.getOutcome().getRetentionDate()).isBetween(start - 60, start + 60);
     HistoryAnswer history = readHistory();
     assertThat(history.getPrunedVersion()).isEqualTo(3);
@@ -117,7 +121,9 @@ class PrunedBackupTest extends MovedZoneTestBase {
     dropCheckpoint(getSequence(0));
     restoreGroup(0, 0);
     cluster.isStepLost = (_, step) -> step.getReinstateState().getIndex() == 2;
-    assertThatIOException().isThrownBy(() -> acceptOrThrow(WAIVER_IDS)).withMessageContaining("timeout");
+    assertThatIOException()
+        .isThrownBy(() -> acceptOrThrow(WAIVER_IDS))
+        .withMessageContaining("timeout");
     cluster.isStepLost = (_, _) -> false;
 
     acceptOrThrow(WAIVER_IDS);
@@ -144,7 +150,8 @@ class PrunedBackupTest extends MovedZoneTestBase {
   @Test
   void servesAZoneThatHadMovedIn() throws IOException {
     replaceShardWithApplication();
-    Planner.Run moved = requireCommit(planner.commitEffects(1, false, Planner.createLease(1, start)));
+    Planner.Run moved =
+        requireCommit(planner.commitEffects(1, false, Planner.createLease(1, start)));
     cluster.recordBlocks(1);
     mover.finishMove(
         mover.startMove(
@@ -204,7 +211,8 @@ class PrunedBackupTest extends MovedZoneTestBase {
     EngineGroup group = cluster.groups.get(0);
     List<Object> state = new ArrayList<>(List.of(readBalance(0)));
     for (long from = 0; from < Long.MAX_VALUE; ) {
-      ResourceAnswer page = group.readAnswer(StateCopier.createPageQuery(BERTH, from)).getResource();
+      ResourceAnswer page =
+          group.readAnswer(StateCopier.createPageQuery(BERTH, from)).getResource();
       state.add(page);
       from = page.getHasMoreLeases() ? page.getLeasesList().getLast().getEnd() : Long.MAX_VALUE;
     }

@@ -290,6 +290,23 @@ class RepairTest extends RecoveryTestBase {
         .isEqualTo(OutcomeKind.COMMITTED);
   }
 
+  /** Only the history has the compensation, and a plan may already be signed when it turns up. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsNoPartWhoseCompensationALateHistoryHas(boolean isInterrupted) throws IOException {
+    Planner.Run run = planner.commitEffects(0, false, createLease(0, 0));
+    commitMarker(run);
+    List<String> history = saveHistory(run, planner.runs.getLast());
+    loseGroups(0);
+
+    if (isInterrupted) {
+      interruptAcceptance(saveHistory(run), RestoreRequest::hasCommitRepair);
+    }
+    resumeGroups(isInterrupted ? history : saveCertificates(run));
+
+    assertThat(repairParts(history)).containsExactly(PartStatus.State.COMPENSATED);
+  }
+
   @Test
   void repairsABranchThatOnlyALaunchLineHas() throws IOException {
     Planner.Run run = planner.commitEffects(1, false, createLine(0));

@@ -1,17 +1,19 @@
 package dev.fenceline.admin.restore;
 
-import java.util.ArrayList;
-import dev.fenceline.protocol.wire.BlockResults;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fenceline.client.delivery.ZoneRecordPage;
+import dev.fenceline.client.stream.StreamBlock;
+import dev.fenceline.client.stream.VerifiedBlock;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.restore.Rebase;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.client.stream.StreamBlock;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.fenceline.client.stream.VerifiedBlock;
-import dev.fenceline.client.delivery.ZoneRecordPage;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Restores the target of a move from before it, so that its record repeats the pages. */
 class RepeatedPagesTest extends MovedZoneTestBase {
   RepeatedPagesTest() {
@@ -37,7 +39,9 @@ class RepeatedPagesTest extends MovedZoneTestBase {
     for (BlockResults results : cluster.groups.get(1).blocks.subList(1, getSequence(1))) {
       var block =
           new StreamBlock(
-              Receipt.parseFrom(results.getReceipt()), results.getReceipt(), results.getResultsList());
+              Receipt.parseFrom(results.getReceipt()),
+              results.getReceipt(),
+              results.getResultsList());
       int index = isRebasing ? rebase.findFirstNewResult(block.receipt(), block.results()) : 0;
       isRebasing = index == Rebase.NO_NEW_RESULT;
       pages.addAll(

@@ -1,18 +1,22 @@
 package dev.fenceline.admin.restore;
 
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.wire.MembershipChange;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import dev.fenceline.protocol.wire.MembershipChange;
-import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.ProtocolVersion;
 import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-/** Removes one of two shards under protocol version 4, where no group records that without a hold. */
+
+/**
+ * Removes one of two shards under protocol version 4, where no group records that without a hold.
+ */
 class UnmarkedRemovalTest extends RecoveryTestBase {
   private static final Principal STANDBY = Principal.ofConsumer(1);
 

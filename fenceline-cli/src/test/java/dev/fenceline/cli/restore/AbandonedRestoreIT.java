@@ -135,6 +135,27 @@ class AbandonedRestoreIT {
     assertCommitsAndDelivers();
   }
 
+  @Test
+  void rejoinsFromAnOriginalDirectoryAfterTheAcceptance() throws Exception {
+    runCommand("group", "accept-restore", "--group=0", "--timeout-ms=" + TIMEOUT.toMillis())
+        .getOutput();
+    Principal outdated = replicas.getFirst();
+    revertDirectories(List.of(outdated));
+    cluster.start(replicas.subList(1, 7));
+
+    cluster.start(List.of(outdated));
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> runCommand("cluster", "health", "--timeout-seconds=5").exitCode() == 0);
+    cluster.kill(replicas.subList(5, 7));
+    assertThat(commitLine("new").join()).isInstanceOf(Outcome.Committed.class);
+    assertThat(DurableFiles.listFiles(cluster.getDirectory().getDataDirectory(outdated)))
+        .filteredOn(file -> file.getFileName().toString().startsWith("before-"))
+        .singleElement()
+        .satisfies(archive -> assertThat(archive.resolve("log")).isNotEmptyDirectory());
+  }
+
   private void assertCommitsAndDelivers() {
     assertThat(commitLine("new").join()).isInstanceOf(Outcome.Committed.class);
     await()

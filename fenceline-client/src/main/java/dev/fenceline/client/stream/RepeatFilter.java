@@ -1,7 +1,6 @@
 package dev.fenceline.client.stream;
 
 import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.client.delivery.DeliveryException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.config.Membership;
@@ -9,6 +8,7 @@ import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.Keyring;
 import dev.fenceline.protocol.restore.Rebase;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreAnswer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

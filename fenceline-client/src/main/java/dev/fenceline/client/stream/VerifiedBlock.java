@@ -1,6 +1,5 @@
 package dev.fenceline.client.stream;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.DeliveredBranch;
@@ -11,6 +10,7 @@ import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,21 +1,23 @@
 package dev.fenceline.client.stream;
 
-import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.config.ClusterConfig;
-import dev.fenceline.client.delivery.DeliveryException;
-import dev.fenceline.doubles.DigestKeyring;
-import java.util.List;
-import java.util.Map;
-import dev.fenceline.protocol.config.Membership;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.fenceline.client.delivery.Position;
-import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.wire.Receipt;
-import dev.fenceline.protocol.wire.Result;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.fenceline.client.delivery.DeliveryException;
+import dev.fenceline.client.delivery.Position;
+import dev.fenceline.doubles.DigestKeyring;
+import dev.fenceline.protocol.Principal;
+import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.Membership;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Result;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A restore has imported the state after block 5 of the lost history. */
 class RepeatFilterTest {
   private static final long RESTART_EPOCH = 1_000;
@@ -32,11 +34,14 @@ class RepeatFilterTest {
     assertThatThrownBy(() -> markStatePage(sequence))
         .isInstanceOfSatisfying(
             DeliveryException.class,
-            failure -> assertThat(failure.getCode()).isEqualTo(DeliveryException.Code.POSITION_PRUNED));
+            failure ->
+                assertThat(failure.getCode()).isEqualTo(DeliveryException.Code.POSITION_PRUNED));
   }
 
   private static List<VerifiedBlock> markStatePage(long sequence) {
-    var config = new ClusterConfig(ByteString.copyFromUtf8("0123456789abcdef"), "", 1, Map.of(), Map.of(), Map.of());
+    var config =
+        new ClusterConfig(
+            ByteString.copyFromUtf8("0123456789abcdef"), "", 1, Map.of(), Map.of(), Map.of());
     var filter =
         new RepeatFilter(
             new Membership(config),
@@ -52,7 +57,9 @@ class RepeatFilterTest {
     result.getRestoreBuilder().getReinstatedStateBuilder().addOriginsBuilder().setSequence(5);
     var block =
         new StreamBlock(
-            receipt.build(), receipt.build().toByteString(), List.of(result.build().toByteString()));
+            receipt.build(),
+            receipt.build().toByteString(),
+            List.of(result.build().toByteString()));
     return filter.markBlocks(List.of(block), new Position(0, 1, RESTART_EPOCH, ""));
   }
 }

@@ -1,6 +1,5 @@
 package dev.fenceline.engine.decision;
 
-import dev.fenceline.protocol.wire.Applied;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fenceline.engine.block.MessageWriter;
@@ -21,6 +20,7 @@ import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;

@@ -1,6 +1,5 @@
 package dev.fenceline.engine.export;
 
-import dev.fenceline.protocol.restore.MovedParts;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.ZoneMoveRows;
 import dev.fenceline.engine.access.ZoneOwnership;
@@ -17,8 +16,8 @@ import dev.fenceline.engine.table.ResourceTable;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.restore.MovedParts;
 import dev.fenceline.protocol.restore.RepairIds;
-import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.NamedDecisionRow;
 import dev.fenceline.protocol.wire.StoredWindow;

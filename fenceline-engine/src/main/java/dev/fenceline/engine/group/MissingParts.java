@@ -1,19 +1,19 @@
 package dev.fenceline.engine.group;
 
 import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import dev.fenceline.protocol.effect.Effect;
-import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.engine.decision.DecisionIndex;
 import dev.fenceline.engine.resource.ResolvedEffect;
 import dev.fenceline.engine.resource.ResolvedPart;
-import dev.fenceline.engine.decision.DecisionIndex;
 import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up the parts whose effects a restore has lost, and the outcomes of their repairs. */
@@ -54,7 +54,9 @@ public final class MissingParts {
   public static void checkReversible(GroupState state, DecisionKey compensation, ResolvedPart part)
       throws RefusalException {
     DecisionKey original = compensation.toBuilder().setIsCompensation(false).build();
-    if (state.rules.followsRecoveryPlans() && isPartMissing(state, original) && !reversesOnlyMovedEffects(getRow(state, original), part)) {
+    if (state.rules.followsRecoveryPlans()
+        && isPartMissing(state, original)
+        && !reversesOnlyMovedEffects(getRow(state, original), part)) {
       Repair repair = findRepair(state, original);
       if (repair == null || repair.outcome() != OutcomeKind.COMMITTED) {
         throw new RefusalException(

@@ -1,6 +1,5 @@
 package dev.fenceline.engine.query;
 
-import dev.fenceline.engine.retention.AppliedCopies;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.BlockBudget;
 import dev.fenceline.engine.decision.DecisionIndex;
@@ -9,6 +8,7 @@ import dev.fenceline.engine.group.MissingParts;
 import dev.fenceline.engine.reservation.Blockers;
 import dev.fenceline.engine.resource.ReservedAttempt;
 import dev.fenceline.engine.resource.ReservedDecision;
+import dev.fenceline.engine.retention.AppliedCopies;
 import dev.fenceline.engine.rules.ExecutionRules;
 import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.engine.state.Outbox;
@@ -26,7 +26,6 @@ import dev.fenceline.protocol.wire.OutcomeAnswer;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ReasonCode;
-import java.util.Iterator;
 import java.util.List;
 
 /** Answers the queries for a decision's outcome and for its applied effects. */
@@ -151,7 +150,8 @@ final class DecisionQueries {
     }
     boolean hasUnappliedWrite = false;
     checkReader(reader, merged);
-    for (EffectCursor cursor = new EffectCursor(merged.getPart().toByteArray()); cursor.advance(); ) {
+    for (EffectCursor cursor = new EffectCursor(merged.getPart().toByteArray());
+        cursor.advance(); ) {
       hasUnappliedWrite |=
           merged.getVersions(cursor.getIndex()) == 0
               && cursor.getOperation() != EffectCursor.EXPECT_VERSION;
@@ -196,7 +196,8 @@ final class DecisionQueries {
       checkReader(reader, row.getMovedEffects());
       answer.setMovedEffects(row.getMovedEffects());
     } else if (row.getIsPartMoved()) {
-      // A compensation skips a part that is lost entirely, but another group has effects of this one.
+      // A compensation skips a part that is lost entirely, but another group has effects of this
+      // one.
       return answer.build();
     }
     MissingParts.Repair repair = MissingParts.findRepair(state, decision);

@@ -66,7 +66,9 @@ public final class PartRepairs {
     boolean isMoved = missing.getMovedSelectorsCount() > 0;
     if (isMoved && !state.decisions.isPruned(missing.getDecision())) {
       DecisionRow.Builder moved = row.toBuilder().setIsPartMoved(true).clearMovedEffects();
-      row = (missing.hasMovedEffects() ? moved.setMovedEffects(missing.getMovedEffects()) : moved).build();
+      row =
+          (missing.hasMovedEffects() ? moved.setMovedEffects(missing.getMovedEffects()) : moved)
+              .build();
       state.decisions.putRow(decisionId, row.toByteArray());
     }
     if (missing.hasRepair()

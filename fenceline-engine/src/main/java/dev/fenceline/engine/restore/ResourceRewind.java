@@ -1,26 +1,27 @@
 package dev.fenceline.engine.restore;
 
-import dev.fenceline.protocol.wire.Applied;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.util.Comparator;
-import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.group.GroupState;
+import dev.fenceline.engine.resource.ResolvedEffect;
+import dev.fenceline.engine.resource.Resource;
+import dev.fenceline.engine.table.VisibleState;
+import dev.fenceline.protocol.effect.EffectCursor;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.StoredWindow;
+import dev.fenceline.protocol.wire.ZoneLease;
+import dev.fenceline.protocol.wire.ZoneResource;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.fenceline.protocol.effect.PartCodec;
-import dev.fenceline.engine.resource.ResolvedEffect;
-import dev.fenceline.engine.resource.Resource;
 import java.util.Set;
-import dev.fenceline.protocol.wire.StoredWindow;
 import java.util.TreeMap;
-import dev.fenceline.engine.table.VisibleState;
-import dev.fenceline.protocol.wire.ZoneLease;
-import dev.fenceline.protocol.wire.ZoneResource;import java.util.stream.Gatherers;
-import dev.fenceline.engine.calendar.Calendar;
+import java.util.stream.Gatherers;
 
 /** Undoes the effects after a version of one resource, including those of queued commits. */
 final class ResourceRewind {
@@ -97,7 +98,8 @@ final class ResourceRewind {
     Iterator<Long> releasedEnds = applied.getReleasedLeaseEndsList().iterator();
     for (var cursor = new EffectCursor(applied.getPart().toByteArray()); cursor.advance(); ) {
       int operation = cursor.getOperation();
-      long origin = ResolvedEffect.isLeaseEffect(operation) && origins.hasNext() ? origins.next() : 0;
+      long origin =
+          ResolvedEffect.isLeaseEffect(operation) && origins.hasNext() ? origins.next() : 0;
       if (applied.getVersions(cursor.getIndex()) == 0) {
         continue;
       }

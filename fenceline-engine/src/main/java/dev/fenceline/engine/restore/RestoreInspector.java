@@ -1,6 +1,5 @@
 package dev.fenceline.engine.restore;
 
-import java.util.stream.Stream;
 import dev.fenceline.engine.attempt.ParallelAttempts;
 import dev.fenceline.engine.attempt.Settlements;
 import dev.fenceline.engine.decision.DecisionIndex;
@@ -32,6 +31,7 @@ import dev.fenceline.protocol.wire.ZoneMoveRowOrBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Answers the operator's inspections during the acceptance of a restore. It changes nothing. */
 final class RestoreInspector {

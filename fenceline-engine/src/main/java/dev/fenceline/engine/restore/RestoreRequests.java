@@ -1,6 +1,5 @@
 package dev.fenceline.engine.restore;
 
-import dev.fenceline.protocol.effect.PartCodec;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.Authorizer;
 import dev.fenceline.engine.attempt.ParallelAttempts;
@@ -16,6 +15,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.config.MembershipLog;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AttemptSettlement;

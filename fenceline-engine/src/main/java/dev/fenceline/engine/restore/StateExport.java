@@ -1,39 +1,40 @@
 package dev.fenceline.engine.restore;
 
-import dev.fenceline.protocol.wire.Applied;
-import java.util.ArrayList;
-import dev.fenceline.protocol.wire.AttemptSettlement;
 import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
-import java.util.stream.Collectors;
+import dev.fenceline.engine.decision.DecisionTransfer;
+import dev.fenceline.engine.group.GroupState;
+import dev.fenceline.engine.group.MissingParts;
+import dev.fenceline.engine.resource.Resource;
 import dev.fenceline.engine.state.DecisionIds;
+import dev.fenceline.engine.state.KeySpace;
+import dev.fenceline.engine.state.Outbox;
+import dev.fenceline.engine.state.RowKey;
+import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.AttemptSettlement;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionRow;
-import dev.fenceline.engine.decision.DecisionTransfer;
-import java.util.function.Function;
 import dev.fenceline.protocol.wire.GroupPlan;
-import dev.fenceline.engine.group.GroupState;
-import java.io.IOException;
-import dev.fenceline.engine.state.KeySpace;
-import dev.fenceline.protocol.Limits;
-import java.util.List;
-import dev.fenceline.engine.group.MissingParts;
-import dev.fenceline.engine.state.Outbox;
-import dev.fenceline.engine.resource.Resource;
-import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Result;
-import dev.fenceline.engine.state.RowKey;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
 import dev.fenceline.protocol.wire.StatePage;
-import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.wire.StateRecords;
 import dev.fenceline.protocol.wire.ZoneDecision;
-import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.ZoneMovePhase;
 import dev.fenceline.protocol.wire.ZoneMoveRowOrBuilder;
 import dev.fenceline.protocol.wire.ZoneResource;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
 /**
  * Reads a backup's resources, outcomes and applied parts as they were after an earlier block. A
  * backup that has pruned its first blocks has them in no other form. See
@@ -77,12 +78,17 @@ public final class StateExport {
 
   public void visitPages(PageVisitor visitor) throws IOException {
     var pages = new Pages(visitor);
-    pages.records
+    pages
+        .records
         .setPrunedBeforeDate(state.retention.getPrunedBeforeDate())
         .setTimestamp(state.clock.getTimestamp());
     for (ZoneMove move : state.ownership.getShardMap().moves()) {
       if (isActivated(move.id())) {
-        pages.records.addActivatedMovesBuilder().setMoveId(move.id()).setSeal(getRow(move).getSeal());
+        pages
+            .records
+            .addActivatedMovesBuilder()
+            .setMoveId(move.id())
+            .setSeal(getRow(move).getSeal());
       }
     }
     for (List<byte[]> names = listNames(new byte[0]);

@@ -1,23 +1,23 @@
 package dev.fenceline.engine.restore;
 
-import dev.fenceline.protocol.wire.Applied;
-import dev.fenceline.engine.retention.AppliedCopies;
-import dev.fenceline.protocol.wire.ErrorCode;
-import dev.fenceline.engine.group.GroupState;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
-import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.engine.group.GroupState;
+import dev.fenceline.engine.retention.AppliedCopies;
+import dev.fenceline.engine.zone.ZoneImport;
 import dev.fenceline.protocol.Reason;
-import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.ErrorCode;
+import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.RestoreProgress;
 import dev.fenceline.protocol.wire.StatePage;
 import dev.fenceline.protocol.wire.StateRecords;
 import dev.fenceline.protocol.wire.ZoneCopyState;
 import dev.fenceline.protocol.wire.ZoneCursor;
 import dev.fenceline.protocol.wire.ZoneDecision;
-import dev.fenceline.engine.zone.ZoneImport;
-import dev.fenceline.protocol.config.ZoneMove;
+import java.util.List;
+
 /** Gives a group that has restarted empty the pages of a {@link StateExport}. */
 final class StateImport {
   private final GroupState state;
@@ -58,7 +58,9 @@ final class StateImport {
     for (int index = 0; index < records.getPartsCount(); index++) {
       Applied part = records.getParts(index);
       state.decisions.recordCopiedPart(
-          part.toBuilder().addAllOrigins(part.getOriginsCount() == 0 ? page.getOriginsList() : List.of()).build(),
+          part.toBuilder()
+              .addAllOrigins(part.getOriginsCount() == 0 ? page.getOriginsList() : List.of())
+              .build(),
           AppliedCopies.createCopyLocation(page.getIndex(), index),
           records.getMissingRemaindersList().contains(part.getDecision()));
     }

@@ -1,23 +1,23 @@
 package dev.fenceline.engine.retention;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
-import dev.fenceline.protocol.crypto.Digests;
-import java.util.Map;
-import java.util.NavigableMap;
-import dev.fenceline.protocol.wire.RestoreAnswer;
-import dev.fenceline.protocol.wire.WinnerPart;
-import dev.fenceline.protocol.config.ZoneMove;
-import java.nio.ByteBuffer;
-import dev.fenceline.protocol.effect.EffectCursor;
-import java.util.Iterator;
-import java.util.List;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.Outbox;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.WriteBuffer;
+import dev.fenceline.protocol.config.ZoneMove;
+import dev.fenceline.protocol.crypto.Digests;
+import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.RestoreAnswer;
 import dev.fenceline.protocol.wire.Result;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

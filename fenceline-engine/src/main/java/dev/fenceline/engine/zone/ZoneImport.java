@@ -1,6 +1,5 @@
 package dev.fenceline.engine.zone;
 
-import java.util.function.Predicate;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.calendar.Calendar;
 import dev.fenceline.engine.export.ZoneWalk;
@@ -25,6 +24,7 @@ import dev.fenceline.protocol.wire.ZonePage;
 import dev.fenceline.protocol.wire.ZoneRecords;
 import dev.fenceline.protocol.wire.ZoneResource;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Changes a copy of a zone that the group does not serve: it applies pages, and deletes them. */
 public final class ZoneImport {

@@ -1,6 +1,5 @@
 package dev.fenceline.engine.zone;
 
-import dev.fenceline.protocol.wire.MovedCommits;
 import com.google.protobuf.ByteString;
 import dev.fenceline.engine.access.Authorizer;
 import dev.fenceline.engine.access.BlockBudget;
@@ -21,6 +20,7 @@ import dev.fenceline.protocol.wire.Certificate;
 import dev.fenceline.protocol.wire.ConsumerPosition;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailoverState;
+import dev.fenceline.protocol.wire.MovedCommits;
 import dev.fenceline.protocol.wire.ReasonCode;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ZoneCursor;

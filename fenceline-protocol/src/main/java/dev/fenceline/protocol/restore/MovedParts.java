@@ -1,24 +1,25 @@
 package dev.fenceline.protocol.restore;
 
-import dev.fenceline.protocol.wire.Applied;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.util.Collection;
-import java.util.stream.Collectors;
+import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
+import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.MovedEffects;
+import dev.fenceline.protocol.wire.WinnerPart;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
-import dev.fenceline.protocol.Limits;
 import java.util.List;
 import java.util.Map;
-import dev.fenceline.protocol.wire.MovedEffects;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import dev.fenceline.protocol.effect.PartCodec;
 import java.util.Set;
-import dev.fenceline.protocol.wire.WinnerPart;
-import dev.fenceline.protocol.config.ZoneMove;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Names a commit in a moving zone, with what its compensation needs if its source loses it. */
 public final class MovedParts {
   /** One write of an {@link Applied} result. An origin is absent under rules version 1. */
@@ -66,7 +67,8 @@ public final class MovedParts {
           .setCommitTimestamp(name.getCommitTimestamp());
     }
     boolean isComplete =
-        names.stream().allMatch(name -> resources.containsAll(name.getMoved().getOtherResourcesList()));
+        names.stream()
+            .allMatch(name -> resources.containsAll(name.getMoved().getOtherResourcesList()));
     return isComplete && !merged.isEmpty()
         ? Optional.of(header.mergeFrom(encodeWrites(merged)).build())
         : Optional.empty();
@@ -97,7 +99,9 @@ public final class MovedParts {
       long version = versions.next();
       boolean isRelease = effect instanceof Effect.ReleaseLease;
       boolean hasOrigin =
-          isRelease || effect instanceof Effect.AcquireLease || effect instanceof Effect.WindowEffect;
+          isRelease
+              || effect instanceof Effect.AcquireLease
+              || effect instanceof Effect.WindowEffect;
       if (!(effect instanceof Effect.ExpectVersion)) {
         writes.add(
             new Write(

@@ -1,6 +1,5 @@
 package dev.fenceline.protocol.restore;
 
-import dev.fenceline.protocol.wire.StatePage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -9,6 +8,7 @@ import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResultOrigin;
+import dev.fenceline.protocol.wire.StatePage;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,8 @@ public final class Rebase {
         || (origin != null && origin.getSequence() <= sequence);
   }
 
-  private boolean isProcessed(Receipt receipt, List<ResultOrigin> origins) throws DivergenceException {
+  private boolean isProcessed(Receipt receipt, List<ResultOrigin> origins)
+      throws DivergenceException {
     if (Restores.getRestartEpoch(receipt) <= epoch) {
       // A backup from the middle of an import has kept this block of the consumer's own history.
       return receipt.getSequence() <= sequence;

@@ -19,6 +19,7 @@ import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaStatus;
 import dev.fenceline.server.replica.Replica;
 import dev.fenceline.server.replica.ReplicaObserver;
+import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.RestartMarker;
 import dev.fenceline.server.storage.RetiredDirectories;
 import dev.fenceline.server.storage.StateStore;
@@ -133,23 +134,23 @@ public final class HostedReplica {
     boolean hasSpareCore =
         Runtime.getRuntime().availableProcessors()
             > directory.getConfig().countHostReplicas(principal);
-    ReplicaStorage storage =
-        ReplicaStorage.open(
-            directory.getDataDirectory(principal),
-            network.getEnvironment(),
-            hasSpareCore,
-            heapBytes,
-            this::abort);
-    resources.push(storage);
-    RetiredDirectories.checkNotRetired(storage.directory().getPath());
-    if (!storage.log().mayHaveLostRecords()) {
-      RestartMarker.checkNotSuperseded(
-          storage.directory(), RestartMarker.getClaimPath(directory.getDataRoot(), principal));
-    }
+    ReplicaStorage storage = openStorage(directory, network, hasSpareCore, heapBytes);
     // The state may need changes that this host has lost, or a key may have been retired meanwhile.
     network.fetchChanges();
     if (hasFailed()) {
       return;
+    }
+    if (storage.isSuperseded(
+        network.getEnvironment().membership().getConfig().log().listRestores(principal.group()))) {
+      resources.remove(storage);
+      storage.close();
+      archiveDirectory(directory, principal);
+      storage = openStorage(directory, network, hasSpareCore, heapBytes);
+    }
+    RetiredDirectories.checkNotRetired(storage.directory().getPath());
+    if (!storage.log().mayHaveLostRecords()) {
+      RestartMarker.checkNotSuperseded(
+          storage.directory(), RestartMarker.getClaimPath(directory.getDataRoot(), principal));
     }
     watchRestores(network, storage, principal.group());
     ReplicaMetrics metrics =
@@ -176,6 +177,36 @@ public final class HostedReplica {
               MetricsAccess.readEnvironment(),
               running::requestSample,
               metrics));
+    }
+  }
+
+  private ReplicaStorage openStorage(
+      ClusterDirectory directory, NettyNode network, boolean hasSpareCore, long heapBytes)
+      throws IOException {
+    Environment environment = network.getEnvironment();
+    ReplicaStorage storage =
+        ReplicaStorage.open(
+            directory.getDataDirectory(environment.keyring().getPrincipal()),
+            environment,
+            hasSpareCore,
+            heapBytes,
+            this::abort);
+    resources.push(storage);
+    return storage;
+  }
+
+  /** The directory may be the only copy of the dropped blocks, so nothing is deleted. */
+  private static void archiveDirectory(ClusterDirectory directory, Principal principal)
+      throws IOException {
+    try (DataDirectory data =
+        DataDirectory.open(
+            directory.getDataDirectory(principal), directory.getConfig().clusterId(), principal)) {
+      RetiredDirectories.archiveContent(data, System.currentTimeMillis())
+          .ifPresent(
+              archive ->
+                  LOGGER.warn(
+                      "The data is from before an accepted restore of the group. It is now in {}, and this replica rejoins on an empty directory.",
+                      archive));
     }
   }
 

@@ -1,15 +1,23 @@
 package dev.fenceline.server.process;
 
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.Setting;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.runtime.Environment;
+import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.storage.DataDirectory;
+import dev.fenceline.server.storage.RestartMarker;
+import dev.fenceline.server.storage.backup.DroppedBlocks;
+import dev.fenceline.server.storage.backup.LogSummary;
 import dev.fenceline.server.storage.log.FileLog;
 import dev.fenceline.server.storage.rocks.RocksStateStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The open data directory of a replica, with its log and its state. */
@@ -84,6 +92,28 @@ public record ReplicaStorage(DataDirectory directory, FileLog log, RocksStateSto
         throw exception;
       }
     }
+  }
+
+  /** Returns whether one of the group's signed {@code restores} keeps this data from rejoining. */
+  boolean isSuperseded(List<Restore> restores) throws IOException {
+    long directoryEpoch = RestartMarker.readEpoch(directory);
+    Receipt checkpoint = KeySpace.loadEngineRow(store).getLastReceipt();
+    for (Restore restore : restores) {
+      if (restore.getRestartEpoch() > directoryEpoch
+          && (Restores.isLost(restore, checkpoint.getEpoch(), checkpoint.getSequence())
+              || (log.mayHaveLostRecords()
+                  ? hasDroppedCommit(restore)
+                  : RestartMarker.precedesEpoch(directory, restore.getRestartEpoch())))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasDroppedCommit(Restore restore) throws IOException {
+    return DroppedBlocks.findRestorePoint(
+            LogSummary.readSummary(directory.getLogPath()), List.of(restore))
+        .isPresent();
   }
 
   /** Leaves the files as a crash would, unless the caller has flushed the checkpoints. */

@@ -68,7 +68,8 @@ public final class RestartMarker {
     }
   }
 
-  private static boolean precedesEpoch(DataDirectory data, long restartEpoch) throws IOException {
+  /** Returns whether {@code data} has voted, but only before that restart. */
+  public static boolean precedesEpoch(DataDirectory data, long restartEpoch) throws IOException {
     if (restartEpoch <= readEpoch(data)) {
       return false;
     }

@@ -1,9 +1,9 @@
 package dev.fenceline.testkit.simulation;
 
-import dev.fenceline.client.Compensation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.Compensation;
 import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.FencelineException;
@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneRestoreScenarioTest {
   private final Scenario scenario = new Scenario(ClusterPlan.createDefault(2));

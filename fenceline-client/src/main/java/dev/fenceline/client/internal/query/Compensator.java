@@ -119,7 +119,9 @@ public final class Compensator {
             repaired -> {
               SortedMap<Integer, Reversal> reversalsByGroup = new TreeMap<>();
               Stream.concat(reversals.stream(), repaired.stream().flatMap(Optional::stream))
-                  .forEach(reversal -> reversalsByGroup.merge(reversal.group(), reversal, Reversal::mergeWith));
+                  .forEach(
+                      reversal ->
+                          reversalsByGroup.merge(reversal.group(), reversal, Reversal::mergeWith));
               if (repaired.contains(Optional.<Reversal>empty())
                   && reversalsByGroup.values().stream().allMatch(Reversal::mayBecomeEmpty)) {
                 addMarker(original, reversalsByGroup);

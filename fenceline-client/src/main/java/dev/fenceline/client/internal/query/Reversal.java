@@ -1,6 +1,5 @@
 package dev.fenceline.client.internal.query;
 
-import java.util.stream.Stream;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.effect.Effect;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The effects that undo a committed part, and its commands, which nothing undoes. */

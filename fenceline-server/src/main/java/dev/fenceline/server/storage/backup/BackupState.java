@@ -1,14 +1,15 @@
 package dev.fenceline.server.storage.backup;
 
-import dev.fenceline.protocol.wire.BlockResults;
-import dev.fenceline.protocol.certificate.CertificateVerifier;
-import dev.fenceline.protocol.wire.GroupPlan;
-import java.io.IOException;
-import dev.fenceline.engine.state.KeySpace;
-import org.jspecify.annotations.Nullable;
 import dev.fenceline.engine.restore.StateExport;
-import dev.fenceline.protocol.wire.StatePage;
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.StateReader;
+import dev.fenceline.protocol.certificate.CertificateVerifier;
+import dev.fenceline.protocol.wire.BlockResults;
+import dev.fenceline.protocol.wire.GroupPlan;
+import dev.fenceline.protocol.wire.StatePage;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
 /** The unverified rows of a backup, as the acceptance of a restore reads them. */
 public final class BackupState {
   /** Receives the pages in order. */

@@ -2,7 +2,6 @@ package dev.fenceline.server.storage.rocks;
 
 import dev.fenceline.engine.state.StateReader;
 import dev.fenceline.protocol.file.DurableFiles;
-import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.server.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
