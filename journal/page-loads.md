@@ -42,8 +42,26 @@ Another coordinator starts 40 small commits a second. Each row is one run unless
 - **The budget charges 2,048 units for each lease effect.** Counting the pages that are really touched would depend on the occupancy cache. One sender's block now reads at most about 10,000 pages, instead of 49,000.
   A higher charge would refuse the blocks of a saturated group, whose pages are cached.
 
+## Commits without a recent launch
+
+A coordinator that sends its parts with the commit, or commits many bookings after their pages were evicted, met only the budget: 10,000 pages in every block.
+
+- **A higher charge, only for large parts.** From rules version 5, a part's lookups beyond 32 cost 8,192 units. Ordinary parts of a saturated group cost what they did. A part over 2 KiB is no longer prefetched with its neighbors, which happened before the check of its budget.
+  In `SharedCostTest` a block now takes 11 of 30 bookings. Without any cache a page can be read twice, so a charge of 6,656 still gave 4,352 reads.
+- **A rate at admission.** The engine reports each block's page loads by sender, and `PageLoadDebts` refuses a sender beyond `page_load_rate`. A forwarded batch is never refused, since its follower would depose the leader.
+
+Bursts of 100 launched bookings of 256 leases, with a cache of 4 MiB and a load average of 90 to 220 on 32 cores, so the times are rough:
+
+| build | a burst takes | bookings that ended `UNKNOWN` | another coordinator's p50 |
+| --- | --- | --- | --- |
+| before, 3 runs | 1.5 to 10 s | 0, 26%, 0 | 266 to 673 ms |
+| a rate without a burst, 2 runs | over 10 s | 49%, 54% | 21 and 103 ms |
+| **a burst of 10 s**, 1 run | 3.8 and 5.5 s | 0 | 554 ms |
+
+Without a burst, an honest planner pays twice, at its launches and at its commits, and times out. So one burst still slows the others while it lasts, and only a sustained load is refused. That case ran only in the simulator (`PageLoadScenarioTest`).
+
 ## Not solved
 
-A coordinator that sends its parts with the commit, without a launch, meets only the budget. So does one that commits many bookings at once after their pages were evicted. Neither was measured.
+A faulty replica can forward a faulty coordinator's batches, which then meet only the budget.
 Replicas still change leader about once a run, when one is silent for too long; so they do while the calendars are filled. The cause was not profiled.
 Reading pages on another thread would free the event loop, and was not tried. The disk space of blob files was not measured over days.

@@ -42,9 +42,12 @@ import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.ResumePruningRequest;
 import dev.fenceline.protocol.wire.Watermark;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the requests of a block and lists its results. */
@@ -61,6 +64,9 @@ final class BlockExecutor {
 
   /** The requests whose parts are resolved together, so that their cache misses overlap. */
   private static final int PREPARED_REQUEST_COUNT = 12;
+
+  /** A larger part overlaps its own misses, and is resolved only after a check of the budget. */
+  private static final int MAX_PREPARED_PART_BYTES = 2 << 10;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final byte[][] NO_PARTS = {};
@@ -81,6 +87,10 @@ final class BlockExecutor {
       this.requestIndex = requestIndex;
       this.resultIndex = resultIndex;
       this.parsed = batch.requests().get(requestIndex);
+    }
+
+    int countPartBytes() {
+      return Stream.of(parts).filter(Objects::nonNull).mapToInt(part -> part.length).sum();
     }
 
     void checkVersion() throws RefusalException {
@@ -152,6 +162,7 @@ final class BlockExecutor {
     for (int index = 0; index < requests.size(); index += PREPARED_REQUEST_COUNT) {
       List<PendingRequest> prepared =
           requests.subList(index, Math.min(index + PREPARED_REQUEST_COUNT, requests.size()));
+      long startLoadCount = state.cache.getPageLoadCount();
       prepareRequests(prepared, blockParts);
       for (PendingRequest request : prepared) {
         if (request.requestIndex == 0) {
@@ -176,6 +187,7 @@ final class BlockExecutor {
           }
         }
       }
+      recordPageLoads(prepared, state.cache.getPageLoadCount() - startLoadCount, results);
       // Only a reservation lets a later commit of the block precede these. They are still cached.
       if (state.reservations.listAttempts().isEmpty()) {
         appendApplied(results);
@@ -246,6 +258,18 @@ final class BlockExecutor {
     state.commitOrder.appendApplied(state.sequence, state.retention.getPrunedSequence(), results);
   }
 
+  /**
+   * The requests have read their pages together, so the one with the largest parts answers for all.
+   */
+  private static void recordPageLoads(
+      List<PendingRequest> requests, long pageCount, ResultList results) {
+    if (pageCount > 0) {
+      PendingRequest largest =
+          Collections.max(requests, Comparator.comparingInt(PendingRequest::countPartBytes));
+      results.pageLoadCounts.merge(largest.batch.sender(), pageCount, Long::sum);
+    }
+  }
+
   /** Looks up what the requests will most likely need. Most commit their first candidate. */
   private void prepareRequests(List<PendingRequest> requests, Iterator<byte[]> blockParts) {
     List<byte[]> firstParts = new ArrayList<>(requests.size());
@@ -254,6 +278,7 @@ final class BlockExecutor {
       request.parts = takeParts(request.parsed, blockParts);
       if (request.parts.length > 0
           && request.parts[0] != null
+          && request.parts[0].length <= MAX_PREPARED_PART_BYTES
           && preparedByteCount < MAX_PREPARED_BYTES
           && state.budget.hasRoom(request.batch.sender())) {
         preparedByteCount += request.parts[0].length;

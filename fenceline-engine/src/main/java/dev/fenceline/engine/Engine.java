@@ -120,6 +120,7 @@ public final class Engine implements StateMachine {
         state.committedDecisionCount,
         state.staleEpochCount,
         resultList.outboundResults,
+        resultList.pageLoadCounts,
         checkpoint);
   }
 

@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -74,8 +75,11 @@ class BlockBudgetTest {
     }
   }
 
-  @Test
-  void chargesForThePagesOfRejectedBookingsWhetherOrNotTheyAreCached() {
+  @ParameterizedTest
+  @CsvSource({"V4, 39", "V5, 13"})
+  void chargesForThePagesOfRejectedBookingsWhetherOrNotTheyAreCached(
+      RulesVersion rules, int expectedCount) {
+    group.rules = rules;
     List<Effect> leases =
         IntStream.range(0, EFFECT_COUNT)
             .mapToObj(index -> acquireLease(ACCOUNT, index, index + 1))
@@ -88,10 +92,9 @@ class BlockBudgetTest {
                 createCommits(
                     Stream.generate(() -> createLocalAttempt(0, leases)).limit(60).toList())));
 
-    int cost = EFFECT_COUNT * (BlockBudget.EFFECT_COST + BlockBudget.PAGE_COST);
     assertThat(replies)
         .filteredOn(reply -> reply.getReleaseReason() != ReleaseReason.QUOTA_EXCEEDED)
-        .hasSize(Math.ceilDiv(BlockBudget.LIMIT / 2, cost));
+        .hasSize(expectedCount);
   }
 
   @Test

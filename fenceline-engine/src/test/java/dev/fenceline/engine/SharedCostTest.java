@@ -17,9 +17,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Loads of coordinator 1 that still burden the other coordinators. */
+/** Loads of coordinator 1 that must not burden the other coordinators. */
 class SharedCostTest {
   private static final Principal SENDER = Principal.ofCoordinator(1);
   private static final int BOOKING_COUNT = 30;
@@ -28,9 +27,6 @@ class SharedCostTest {
 
   /** A block is executed in one turn, so a second of page loads outlasts the leader timeout. */
   @Test
-  @ExpectedToFail(
-      value = "page_load_rate paces launches, and not the commits without one",
-      withExceptions = AssertionError.class)
   void loadsAtMostASecondOfPagesForOneSenderInABlock() {
     TestGroup group = cluster.getGroup(0);
     for (int booking = 0; booking < BOOKING_COUNT; booking++) {

@@ -36,6 +36,15 @@ public final class BlockBudget {
   /** A lease effect may also have to read a page. Changing the page costs its bytes. */
   public static final int PAGE_COST = 2048;
 
+  /**
+   * In addition, for each lookup of a part beyond {@link #ORDINARY_PAGE_COUNT}. This leaves one
+   * sender of large parts about 3,000 pages, and charges a saturated group's ordinary parts
+   * nothing.
+   */
+  private static final int LARGE_PART_PAGE_COST = 6144;
+
+  private static final int ORDINARY_PAGE_COUNT = 32;
+
   /** A step in memory: a claimed effect or a reservation. */
   public static final int STEP_COST = 8;
 
@@ -85,6 +94,14 @@ public final class BlockBudget {
 
   public void addCost(long cost) {
     requestCost += cost;
+  }
+
+  /** Charges for the lease pages that one part may have to read. */
+  public void addPageCost(int pageCount) {
+    requestCost += (long) pageCount * PAGE_COST;
+    if (pageCount > ORDINARY_PAGE_COUNT && rules.chargesLargePartsMore()) {
+      requestCost += (long) (pageCount - ORDINARY_PAGE_COUNT) * LARGE_PART_PAGE_COST;
+    }
   }
 
   /** A valid proof counts once in a block, since the verifier remembers it. */

@@ -2,13 +2,16 @@ package dev.fenceline.engine.block;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.crypto.ByteStrings;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.crypto.MerkleTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The results of the block under execution: one reply for each request, the verdicts that forwarded
@@ -17,6 +20,8 @@ import java.util.List;
  */
 public final class ResultList {
   public final List<OutboundResult> outboundResults = new ArrayList<>();
+  public final Map<Principal, Long> pageLoadCounts = new HashMap<>();
+
   private final int firstAppliedIndex;
   private final List<ByteString> results;
   private byte[] leafHashes;

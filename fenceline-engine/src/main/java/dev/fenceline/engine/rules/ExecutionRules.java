@@ -190,6 +190,10 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
+  public boolean chargesLargePartsMore() {
+    return version.isAtLeast(V5);
+  }
+
   // Membership
 
   public boolean acceptsCertifiedResultsAndChanges() {

@@ -120,7 +120,7 @@ public final class ResourceTable {
     }
     budget.addCost(
         (long) (part.effects.size() - Limits.MAX_EFFECTS_PER_BRANCH) * BlockBudget.EFFECT_COST);
-    budget.addCost((long) part.countPageLookups() * BlockBudget.PAGE_COST);
+    budget.addPageCost(part.countPageLookups());
     ownership.checkPart(part, /* isAdmission= */ true);
     if (rules.checksLinePairsAndNewNames()) {
       if (!attempt.isCompensation()) {

@@ -12,6 +12,7 @@ import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.SubmitReply;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ record CommittedBlock(
     MerkleTree tree,
     List<BatchRange> batches,
     List<ResultRoute> routes,
+    Map<Principal, Long> pageLoadCounts,
     List<ByteString> receipts,
     List<ReplicaSignature> signatures) {
 

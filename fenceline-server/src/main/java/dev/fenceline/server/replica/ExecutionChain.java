@@ -277,6 +277,7 @@ final class ExecutionChain {
               output.tree(),
               tentative.batches(),
               tentative.routes(),
+              output.pageLoadCounts(),
               receipts.subList(index, receipts.size()),
               proof.getSignaturesList());
       committed.add(block);

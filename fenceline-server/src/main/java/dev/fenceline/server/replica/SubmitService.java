@@ -48,6 +48,7 @@ final class SubmitService {
   private final DiskReserve diskReserve;
   private final RequestForwarder forwarder;
   private final ForwardedProofLimits proofLimits;
+  private final PageLoadDebts pageLoadDebts;
   private final OrderTimer orderTimer;
 
   private long refusalCount;
@@ -74,6 +75,9 @@ final class SubmitService {
     this.consensus = consensus;
     this.pool = pool;
     this.chain = chain;
+    this.pageLoadDebts =
+        new PageLoadDebts(
+            environment.scheduler(), environment.config().getSetting(Setting.PAGE_LOAD_RATE));
     this.diskReserve = diskReserve;
     this.forwarder = new RequestForwarder(environment, consensus, pool, chain);
     this.proofLimits = new ForwardedProofLimits(self, environment.scheduler(), pool);
@@ -202,6 +206,7 @@ final class SubmitService {
 
   void onBlockCommitted(CommittedBlock block) {
     diskReserve.onBlockCommitted(block);
+    block.pageLoadCounts().forEach(pageLoadDebts::recordLoads);
     for (CommittedBlock.BatchRange range : block.batches()) {
       PendingBatch pending = pool.removeBatch(range.digest());
       if (pending != null) {
@@ -293,9 +298,13 @@ final class SubmitService {
     pool.checkCapacity(pending);
     proofLimits.checkBatch(pending);
     pool.attachParts(pending);
-    // A follower whose file differs times the batch that it forwards, and would depose the leader.
+    // A follower whose file or cache differs times the batch that it forwards, and would depose the
+    // leader.
     if (!isForwarded) {
       withdrawals.checkBatch(batch, pending.parts);
+      if (!pending.parts.isEmpty()) {
+        pageLoadDebts.checkSender(source);
+      }
     }
     if (!source.equals(self) && !batch.hasValidSignature(environment.keyring())) {
       throw new RefusalException(

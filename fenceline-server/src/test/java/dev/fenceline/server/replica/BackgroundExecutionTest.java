@@ -6,6 +6,7 @@ import dev.fenceline.doubles.ManualScheduler;
 import dev.fenceline.engine.block.BlockOutput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class BackgroundExecutionTest {
   private static final int MIN_REQUEST_COUNT = 10;
-  private static final BlockOutput OUTPUT = new BlockOutput(null, null, 1, 0, List.of(), null);
+  private static final BlockOutput OUTPUT =
+      new BlockOutput(null, null, 1, 0, List.of(), Map.of(), null);
 
   /** It is not thread-safe, so tests use it only after the second thread has ended. */
   private final ManualScheduler scheduler = new ManualScheduler();

@@ -3,6 +3,8 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.client.Decision;
+import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
@@ -10,22 +12,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Coordinator 1 books 100 calendars at a time, of which the replicas cache none. */
 final class PageLoadScenarioTest {
   private static final int BOOKING_COUNT = 20;
 
-  private final Scenario scenario =
-      new Scenario(
-          ClusterPlan.createDefault(1)
-              .withSetting(Setting.ENGINE_CACHE_BYTES, 0)
-              .withSetting(Setting.RESOURCE_FLUSH_INTERVAL_MS, 500)
-              .withSetting(Setting.PAGE_LOAD_RATE, 1_000));
+  private Scenario scenario;
 
-  @BeforeEach
-  void storeCalendars() {
+  private void storeCalendars(int pageLoadRate) {
+    scenario =
+        new Scenario(
+            ClusterPlan.createDefault(1)
+                .withSetting(Setting.ENGINE_CACHE_BYTES, 0)
+                .withSetting(Setting.RESOURCE_FLUSH_INTERVAL_MS, 500)
+                .withSetting(Setting.PAGE_LOAD_RATE, pageLoadRate));
     for (int booking = 0; booking < BOOKING_COUNT; booking++) {
       scenario.awaitCommit(startBooking(booking, 0));
     }
@@ -34,6 +35,7 @@ final class PageLoadScenarioTest {
 
   @Test
   void pacesTheBookingsInASharedGroup() {
+    storeCalendars(1_000);
     scenario.commitCommands(0, 20, Duration.ofMillis(50));
     long startNanos = scenario.cluster.getQueue().getNowNanos();
     List<CompletableFuture<Outcome>> bookings = startBookings();
@@ -49,11 +51,35 @@ final class PageLoadScenarioTest {
 
   @Test
   void doesNotPaceTheOnlyCoordinator() {
+    storeCalendars(1_000);
     List<CompletableFuture<Outcome>> bookings = startBookings();
 
     scenario.cluster.runFor(Duration.ofMillis(200));
 
     assertThat(bookings).allMatch(booking -> booking.getNow(null) instanceof Outcome.Committed);
+  }
+
+  @Test
+  void pacesCommitsWhosePagesWereEvictedSinceTheirLaunch() {
+    storeCalendars(150);
+    FencelineClient client = scenario.cluster.getCoordinator(1).getClient();
+    List<Decision> decisions =
+        IntStream.range(0, BOOKING_COUNT)
+            .mapToObj(
+                booking ->
+                    client.launch(
+                        Scenario.createId(booking + "-10"), List.of(createBooking(booking, 10))))
+            .toList();
+    scenario.cluster.runFor(Duration.ofMillis(200));
+    scenario.commitCommands(0, 20, Duration.ofMillis(10));
+
+    decisions.stream().map(Decision::commit).toList().forEach(scenario::awaitCommit);
+    // The followers learn that the block is committed.
+    scenario.cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(scenario.measureCommit(0)).isLessThan(Duration.ofMillis(50));
+    assertThat(scenario.measureCommit(1)).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(9));
+    assertThat(scenario.measureCommit(1)).isLessThan(Duration.ofMillis(50));
   }
 
   private List<CompletableFuture<Outcome>> startBookings() {
@@ -63,16 +89,17 @@ final class PageLoadScenarioTest {
   }
 
   private CompletableFuture<Outcome> startBooking(int booking, long start) {
+    return scenario.startCommit(1, booking + "-" + start, createBooking(booking, start));
+  }
+
+  private static Branch createBooking(int booking, long start) {
     String name = booking + "-" + start;
-    return scenario.startCommit(
-        1,
-        name,
-        new Branch(
-            IntStream.range(0, 100)
-                .<Effect>mapToObj(
-                    index ->
-                        new Effect.AcquireLease(
-                            Scenario.getBerth(0) + booking + "-" + index, start, start + 10, name))
-                .toList()));
+    return new Branch(
+        IntStream.range(0, 100)
+            .<Effect>mapToObj(
+                index ->
+                    new Effect.AcquireLease(
+                        Scenario.getBerth(0) + booking + "-" + index, start, start + 10, name))
+            .toList());
   }
 }
