@@ -4,6 +4,7 @@ import dev.fenceline.client.internal.call.Ticker;
 import dev.fenceline.client.internal.call.Timing;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.Request;
 import java.util.LinkedHashMap;
 
 /**
@@ -69,6 +70,7 @@ public final class CommitWindow {
   private double recentCost;
 
   private long decayNanos;
+  private long lastPassNanos;
   private boolean isResumeScheduled;
 
   CommitWindow(Scheduler scheduler, Ticker ticker, ReplicaHealth health) {
@@ -77,11 +79,13 @@ public final class CommitWindow {
     this.ticker = ticker;
     decayNanos = ticker.getNowNanos();
     promptAtNanos = decayNanos;
+    lastPassNanos = decayNanos;
   }
 
   /** Returns whether a commit may start now. Otherwise it queues {@code waiter}. */
   public boolean passOrWait(Waiter waiter) {
     if (hasRoom()) {
+      lastPassNanos = ticker.getNowNanos();
       return true;
     }
     waiters.put(waiter, ticker.getResponsiveNanos());
@@ -89,7 +93,7 @@ public final class CommitWindow {
   }
 
   public boolean hasRoom() {
-    return waiters.isEmpty() && computeRoom() > 0;
+    return waiters.isEmpty() && !awaitsBatches() && computeRoom() > 0;
   }
 
   public void removeWaiter(Waiter waiter) {
@@ -141,9 +145,13 @@ public final class CommitWindow {
     return waiters.isEmpty() ? 0 : ticker.getResponsiveNanos() - waiters.values().iterator().next();
   }
 
-  /** Returns the request's cost, for {@link #removeRequest}. */
-  int addRequest(int partByteCount) {
-    int cost = 1 + partByteCount / PART_BYTES_PER_COST;
+  /**
+   * Returns the request's cost, for {@link #removeRequest}. A read or an abort has none, since no
+   * window limits them and they could otherwise take all the room.
+   */
+  int addRequest(Request request, int partByteCount) {
+    int cost =
+        request.hasRead() || request.hasAbort() ? 0 : 1 + partByteCount / PART_BYTES_PER_COST;
     unansweredCost += cost;
     unansweredCount++;
     return cost;
@@ -167,23 +175,32 @@ public final class CommitWindow {
 
   private void resumeWaiters() {
     isResumeScheduled = false;
+    if (awaitsBatches()) {
+      return;
+    }
     // A resumed commit may send its request later, so the room is also counted down here.
     for (double room = computeRoom();
         room > 0 && !waiters.isEmpty();
         room = Math.min(room - 1, computeRoom())) {
       Waiter oldest = waiters.keySet().iterator().next();
       waiters.remove(oldest);
+      lastPassNanos = ticker.getNowNanos();
       oldest.onWindowOpen();
     }
+  }
+
+  /** Requests that never wait here also form batches, so those delay a commit by one latency. */
+  private boolean awaitsBatches() {
+    long delayNanos = estimateLatencyNanos();
+    return delayNanos > health.getTargetDelayNanos()
+        && batchCount >= MAX_LATE_BATCH_COUNT
+        && ticker.getNowNanos() - lastPassNanos < delayNanos;
   }
 
   private double computeRoom() {
     decayRecentCost();
     long targetNanos = health.getTargetDelayNanos();
     long delayNanos = estimateLatencyNanos();
-    if (delayNanos > targetNanos && batchCount >= MAX_LATE_BATCH_COUNT) {
-      return 0;
-    }
     boolean isPrompt = delayNanos < targetNanos / 2 && ticker.getNowNanos() - promptAtNanos >= 0;
     double share = isPrompt ? 1 : getShare();
     double distanceShare = (double) health.getDistanceNanos() / targetNanos;

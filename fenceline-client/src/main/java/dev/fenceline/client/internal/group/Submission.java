@@ -122,7 +122,7 @@ public final class Submission {
   /** Counts the request in {@code groupWindow} for as long as it is pending. */
   void enterWindow(CommitWindow groupWindow) {
     window = groupWindow;
-    cost = groupWindow.addRequest(countPartBytes());
+    cost = groupWindow.addRequest(request, countPartBytes());
   }
 
   /** Returns whether the request was still pending. */
