@@ -12,7 +12,7 @@ The [overload control](overload-control.md#lying-leaders) let a faulty leader wi
 
 **Fix.** A second score applies the limit without any allowance for load, and deposes after 3 minutes. The cost is one leader change in 3 minutes for a group that stays saturated.
 
-A sender whose requests are overtaken now counts in proportion to its delay, up to 4 times. In simulation, a delay of 450 ms for one coordinator ends within 5 s instead of 13, with 138 refusals instead of 992.
-A higher factor would let one sample depose a leader, so those refusals remain.
+**A failed attempt** concerned one coordinator that a liar delays by 450 ms. Its overtaken requests counted in proportion to their delay, up to 4 times. That deposed the liar within 5 s instead of 13,
+with 138 refusals instead of 992. But it also deposed the honest, saturated leader of `HotGroupScenarioTest.keepsTheSaturatedSuccessorOfAKilledLeader`, so it was undone.
 
-**Tests.** `LoadedLiarScenarioTest`: `deposesALeaderThatImitatesSaturationForThreeMinutes` and `deposesALeaderSoonerIfItDelaysOneCoordinatorByAMultipleOfTheLimit`.
+**Test.** `LoadedLiarScenarioTest.deposesALeaderThatImitatesSaturationForThreeMinutes`.

@@ -60,7 +60,7 @@ A window that follows the delay lets a leader shrink it. `LoadedLiarScenarioTest
 | the leader | outcome |
 | --- | --- |
 | omits that coordinator's batches, or delays them by 900 ms | deposed after 0.7 s, with nothing refused. It took 2.0 s while overtaken batches had the load factor too. |
-| delays them by 250 ms | deposed after 12 s, with nothing refused. [Both delays now end sooner.](bug-load-excuses-a-liar-forever.md) |
+| delays them by 250 ms | deposed after 12 s, with nothing refused. |
 | delays them by 450 ms | deposed after 13 s. **992 of its decisions were refused meanwhile.** |
 | delays them unless a follower forwards them | It stays. The client sends every batch to all replicas, has a p99 of 190 ms, and refuses nothing. |
 | delays all batches by 1.2 s | deposed after 1.8 s |
@@ -68,7 +68,7 @@ A window that follows the delay lets a leader shrink it. `LoadedLiarScenarioTest
 | fakes load | It cannot: followers count only the launches that they authenticate. |
 | fakes a distance or a sync, or pads blocks | The first two only widen windows, within bounds. Padding lowers a credit, which matters only above the target delay. `LoadedLiarScenarioTest` has a faked distance, which delays refusals by up to 2.4 s. Padding has no test. |
 
-**The cost:** in a group with 21 active coordinators, and less so from 7 on, a leader that slows its blocks too can hold everybody at up to 1 s and stay. No timer can tell that from saturation.
+**The cost:** in a group with 21 active coordinators, and less so from 7 on, a leader that slows its blocks too can hold everybody at up to 1 s, [now for 3 minutes](bug-load-excuses-a-liar-forever.md). No timer can tell that from saturation.
 By arithmetic the group then commits about 100 requests/s. It may also keep one coordinator about 7 of those blocks behind. Withheld results are found as before.
 
 ## Other fixes

@@ -13,9 +13,6 @@ final class DelayScore {
   /** One client's probes are at most 1.5 s apart, plus the wait for its next batch. */
   private static final long MAX_ISOLATED_WEIGHT_NANOS = 2_000_000_000;
 
-  /** An isolated sample counts in proportion to its delay, up to this factor. */
-  private static final double MAX_SEVERITY = 4;
-
   private final long limitNanos;
   private long scoreNanos;
   private long lastSampleNanos;
@@ -29,27 +26,26 @@ final class DelayScore {
     return scoreNanos > 0;
   }
 
-  /**
-   * Adds a slow sample to a score that gets no others. The time that it cannot cover is prompt.
-   *
-   * @param severity the delay as a multiple of the allowed one
-   */
-  boolean addIsolatedSample(double severity, long nowNanos) {
-    long elapsedNanos = nowNanos - lastSampleNanos;
-    long coveredNanos = Math.min(elapsedNanos, MAX_ISOLATED_WEIGHT_NANOS);
-    scoreNanos = Math.max(0, scoreNanos - (elapsedNanos - coveredNanos));
-    return addWeight((long) (coveredNanos * Math.min(severity, MAX_SEVERITY)), nowNanos);
+  /** Adds a slow sample to a score that gets no others. The time that it cannot cover is prompt. */
+  boolean addIsolatedSample(long nowNanos) {
+    long promptNanos = Math.max(0, nowNanos - lastSampleNanos - MAX_ISOLATED_WEIGHT_NANOS);
+    scoreNanos = Math.max(0, scoreNanos - promptNanos);
+    return addSample(true, MAX_ISOLATED_WEIGHT_NANOS, nowNanos);
   }
 
   /** Returns whether the score is above the limit. */
   boolean addSample(boolean isSlow, long nowNanos) {
-    long weightNanos = Math.min(nowNanos - lastSampleNanos, MAX_WEIGHT_NANOS);
-    return addWeight(isSlow ? weightNanos : -weightNanos, nowNanos) && isSlow;
+    return addSample(isSlow, MAX_WEIGHT_NANOS, nowNanos);
   }
 
-  private boolean addWeight(long weightNanos, long nowNanos) {
+  private boolean addSample(boolean isSlow, long maxWeightNanos, long nowNanos) {
+    long weightNanos = Math.min(nowNanos - lastSampleNanos, maxWeightNanos);
     lastSampleNanos = nowNanos;
-    scoreNanos = Math.clamp(scoreNanos + weightNanos, 0, limitNanos + DEFAULT_LIMIT_NANOS);
-    return scoreNanos > limitNanos;
+    scoreNanos =
+        Math.clamp(
+            scoreNanos + (isSlow ? weightNanos : -weightNanos),
+            0,
+            limitNanos + DEFAULT_LIMIT_NANOS);
+    return isSlow && scoreNanos > limitNanos;
   }
 }

@@ -119,11 +119,10 @@ final class LeaderMonitor {
   /** Does the same for a request that the leader has passed over, with a score for its sender. */
   boolean recordOvertakenRequest(Principal sender, long latencyNanos) {
     long nowNanos = context.getNowNanos();
-    double severity = (double) latencyNanos / context.timeouts.getUnloadedSustainedDelayNanos();
-    return severity > 1
+    return latencyNanos > context.timeouts.getUnloadedSustainedDelayNanos()
         && overtakenScores
             .computeIfAbsent(sender, _ -> new DelayScore(DelayScore.DEFAULT_LIMIT_NANOS, nowNanos))
-            .addIsolatedSample(severity, nowNanos);
+            .addIsolatedSample(nowNanos);
   }
 
   void onTick() {

@@ -104,13 +104,6 @@ final class LoadedLiarScenarioTest {
   }
 
   @Test
-  void deposesALeaderSoonerIfItDelaysOneCoordinatorByAMultipleOfTheLimit() {
-    delayFrames(450, LoadedLiarScenarioTest::isVictimsBatch);
-
-    waitForLeaderChange(5);
-  }
-
-  @Test
   @ExpectedToFail(
       value = "The delay shrinks the victim's windows until the leader is deposed",
       withExceptions = AssertionError.class)
