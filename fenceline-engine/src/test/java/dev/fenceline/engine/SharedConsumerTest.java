@@ -528,6 +528,21 @@ final class SharedConsumerTest {
     assertThat(lookUp(claimed)).isEqualTo(CommandState.COMMAND_UNKNOWN);
   }
 
+  @Test
+  void keepsTheCommandsOfAClosedExecutorWhileAnotherFilterNarrowsBesideASubscriber() {
+    addApplications(2, 3, 4);
+    takeOver(2, createFiltered(2));
+    takeOver(3, createFiltered(3));
+    DecisionKey command = commitCommand();
+    long commandCursor = CommandCursors.createBlockEnd(getSequence());
+    takeOver(2, createFiltered(2));
+    advance(2, createFiltered(2), /* finishes= */ true);
+    getGroup().acknowledgeBlocks(4);
+
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+    assertThat(takeOver(3, createFiltered(3)).getInheritedCursor()).isLessThan(commandCursor);
+  }
+
   @Nested
   final class BusyExecutor {
     /** The active instance advances between each two polls of consumer 2. */

@@ -66,8 +66,9 @@ final class TaskAdmission {
             && minLength >= previousMinLength
             && previousMinLength
                 > Math.max(MIN_LENGTH_LIMIT, tasksPerNano * Timing.MAX_BACKLOG_NANOS);
+    // A refusal while the queue also ran empty shows a burst above the limit, not an overload.
     remainingLimitNanos =
-        isOverloaded || hasRefused
+        isOverloaded || (hasRefused && minLength > 0)
             ? Timing.MAX_BACKLOG_NANOS
             : Math.max(0, remainingLimitNanos - periodNanos);
     hasRefused = false;

@@ -48,6 +48,12 @@ public final class AdmissionWindow {
   /** The highest answer rate is remembered for this many times as long as the recent one. */
   private static final int PEAK_MEMORY_MULTIPLE = 8;
 
+  /** The rate aims at half of the limit, so an overload keeps returning to this occupancy. */
+  private static final double MIN_CONGESTED_OCCUPANCY = 0.4;
+
+  /** After this time below it, only the rate itself causes the refusals. */
+  private static final long MAX_LOW_OCCUPANCY_NANOS = 3 * Timing.CONGESTION_NANOS;
+
   public final LaunchPacer pacer = new LaunchPacer();
 
   private final CallAllowance allowance = new CallAllowance();
@@ -58,6 +64,7 @@ public final class AdmissionWindow {
   private double peakAnswerCount;
   private long answerAgeNanos = Timing.STALL_NANOS;
   private long remainingCongestionNanos;
+  private long lowOccupancyNanos;
 
   /** For how long the backlog has been above its limit, and what it was at the start. */
   private long excessNanos;
@@ -97,10 +104,12 @@ public final class AdmissionWindow {
     double occupancy = computeOccupancy(backlog, distanceNanos);
     long ageNanos = backlog.getAgeNanos() - distanceNanos;
     boolean hasQueue = ageNanos > Timing.TARGET_DELAY_NANOS / 2;
+    lowOccupancyNanos =
+        occupancy > MIN_CONGESTED_OCCUPANCY ? 0 : lowOccupancyNanos + Timing.TICK_NANOS;
     boolean hasExcessDemand = allowance.pollRefusal() && remainingCongestionNanos > 0;
     remainingCongestionNanos =
         isFallingBehind(backlog, hasQueue ? occupancy : 0, ageNanos)
-                || (hasQueue && hasExcessDemand)
+                || (hasQueue && hasExcessDemand && lowOccupancyNanos < MAX_LOW_OCCUPANCY_NANOS)
             ? Timing.CONGESTION_NANOS
             : Math.max(0, remainingCongestionNanos - Timing.TICK_NANOS);
     boolean isStopped =

@@ -88,6 +88,20 @@ final class SaturatedClientTest {
   }
 
   @Test
+  void stopsRefusingTheBurstsOfALightLoadAfterAnOverload() {
+    offerLoad(1000, 6000);
+    offerLoad(3 * CAPACITY_PER_SECOND, 8000);
+
+    for (int burstCount = 0; burstCount < 10; burstCount++) {
+      refusals.clear();
+      launchDecisions(200);
+      cluster.scheduler.advance(500);
+    }
+
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
   void refusesNothingOfABurstThatItDrainsInASecond() {
     offerLoad(1000, 6000);
 

@@ -82,6 +82,46 @@ final class AdmissionWindowTest {
     assertThat(first.refusedCount).isZero();
   }
 
+  /**
+   * The group is idle behind a link of {@code latencyMs}, and most launches end without a commit.
+   */
+  @ParameterizedTest
+  @CsvSource({"180, 2", "500, 2", "180, 10", "180, 1000"})
+  void stopsRefusingAfterAnOverloadAlthoughFewLaunchesCommit(int latencyMs, int launchesPerCommit) {
+    runTicks(10 * TICKS_PER_SECOND, 2, 4);
+    assertThat(first.refusedCount).isPositive();
+
+    long latencyNanos = Timing.toNanos(latencyMs);
+    ArrayDeque<Long> sendTimesNanos = new ArrayDeque<>();
+    int launchCount = 0;
+    for (int tick = 0; tick < 15 * TICKS_PER_SECOND; tick++) {
+      first.refusedCount = tick == 10 * TICKS_PER_SECOND ? 0 : first.refusedCount;
+      for (int count = admitDecisions(first, 10); count > 0; count--) {
+        if (++launchCount % launchesPerCommit == 0) {
+          sendTimesNanos.add(nowNanos);
+        }
+      }
+      nowNanos += Timing.TICK_NANOS;
+      for (; computeAgeNanos(sendTimesNanos) > latencyNanos; sendTimesNanos.remove()) {
+        first.window.recordAnswers(1);
+      }
+      var backlog =
+          new AdmissionWindow.Backlog(
+              sendTimesNanos.size(), computeAgeNanos(sendTimesNanos), 10, Timing.toNanos(160));
+      first.window.updateWindow(nowNanos, backlog, 0);
+    }
+
+    assertThat(first.refusedCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A latency of 900 ms looks like a queue",
+      withExceptions = AssertionError.class)
+  void stopsRefusingAfterAnOverloadOnAVerySlowLink() {
+    stopsRefusingAfterAnOverloadAlthoughFewLaunchesCommit(900, 2);
+  }
+
   @Test
   void endsAWindowThatOnlyShortStallsFill() {
     runTicks(200, CAPACITY, 20);
