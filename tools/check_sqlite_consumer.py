@@ -153,6 +153,14 @@ def check_sigterm() -> None:
     execute_sql("UPDATE effects SET command_state = 'EXECUTED' WHERE command_state = 'PENDING'")
 
 
+def check_removed_group() -> None:
+    """A command of a group that the consumer has lost would block the later ones."""
+    last_command = "id = (SELECT max(id) FROM effects WHERE command_state IS NOT NULL)"
+    execute_sql(f"UPDATE effects SET command_state = 'PENDING', group_id = 7 WHERE {last_command}")
+    assert_run_fails("group=7 has pending commands")
+    execute_sql(f"UPDATE effects SET command_state = 'EXECUTED', group_id = 0 WHERE {last_command}")
+
+
 def check_old_backup() -> None:
     """The backup has a pending command, which then runs while the group is idle."""
     last_command = "SELECT max(id) FROM effects WHERE command_state = 'EXECUTED'"
@@ -296,6 +304,7 @@ def main() -> None:
     check_crashes_under_load()
     check_non_ascii_command()
     check_sigterm()
+    check_removed_group()
     check_old_backup()
     check_lost_database()
     check_takeover()

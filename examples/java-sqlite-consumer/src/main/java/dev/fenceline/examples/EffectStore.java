@@ -136,6 +136,22 @@ final class EffectStore implements AutoCloseable {
     notifyAll();
   }
 
+  /** Fails for a pending command of a group outside {@code groups}, since it could never start. */
+  synchronized void checkPendingGroups(List<Integer> groups) throws SQLException {
+    try (PreparedStatement query =
+            prepareStatement(
+                "SELECT DISTINCT group_id FROM effects WHERE command_state = 'PENDING'");
+        ResultSet rows = query.executeQuery()) {
+      while (rows.next()) {
+        if (!groups.contains(rows.getInt(1))) {
+          throw new SQLException(
+              "group=%d has pending commands, and this consumer no longer has that group; add it with `fenceline member edit` until they have run"
+                  .formatted(rows.getInt(1)));
+        }
+      }
+    }
+  }
+
   synchronized boolean hasGroup(int group) throws SQLException {
     try (PreparedStatement query =
             prepareStatement("SELECT 1 FROM positions WHERE group_id = ?", group);

@@ -62,6 +62,7 @@ public final class SqliteConsumer {
         EffectConsumer.open(Path.of(arguments[0]), Integer.parseInt(arguments[1]))) {
       if (action.equals("run")) {
         try (EffectStore store = EffectStore.openDatabase(database)) {
+          store.checkPendingGroups(consumer.listGroups());
           new SqliteConsumer(consumer, store)
               .runUntilFailure(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         }

@@ -114,6 +114,12 @@ public final class Timing {
   /** An attempt takes 2 blocks of 2 syncs each, and a sync may wait for another. */
   public static final int SYNCS_PER_ATTEMPT = 8;
 
+  /** The calls of a client that a reservation in doubt blocks share one retry in this time. */
+  public static final long IN_DOUBT_RETRY_INTERVAL_NANOS = toNanos(10);
+
+  /** None of them pauses longer than this. */
+  public static final long MAX_IN_DOUBT_BACKOFF_NANOS = toNanos(4000);
+
   /** The least {@code timestamp_window_ms} of a cross-group attempt. */
   public static final long MIN_TIMESTAMP_WINDOW_MS = 250;
 

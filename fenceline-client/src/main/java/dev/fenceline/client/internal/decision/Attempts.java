@@ -39,6 +39,7 @@ final class Attempts {
   private final ClientOptions.FallbackPolicy fallbackPolicy;
   private final RecentLeases recentLeases;
   private final Map<Integer, TimestampWindow> windowsByHomeGroup = new HashMap<>();
+  private long lastInDoubtRetryNanos;
 
   Attempts(
       Environment environment,
@@ -46,7 +47,7 @@ final class Attempts {
       ClientOptions.FallbackPolicy fallbackPolicy) {
     this.environment = environment;
     this.sessions = sessions;
-
+    this.lastInDoubtRetryNanos = getNowNanos();
     this.fallbackPolicy = fallbackPolicy;
     this.recentLeases =
         new RecentLeases(
@@ -169,6 +170,19 @@ final class Attempts {
             selection.getRequiredGroups(),
             isSyncKnown)
         : new HomeLastRun(environment.scheduler(), sessions, window, plan);
+  }
+
+  /**
+   * Returns the delay until the next retry that this client allows behind a reservation in doubt.
+   */
+  long reserveInDoubtRetry() {
+    long nowNanos = getNowNanos();
+    long delayNanos =
+        Math.min(
+            Math.max(0, lastInDoubtRetryNanos - nowNanos) + Timing.IN_DOUBT_RETRY_INTERVAL_NANOS,
+            Timing.MAX_IN_DOUBT_BACKOFF_NANOS);
+    lastInDoubtRetryNanos = nowNanos + delayNanos;
+    return delayNanos;
   }
 
   /** Runs {@code retry} after a random delay between half of {@code backoffNanos} and all of it. */

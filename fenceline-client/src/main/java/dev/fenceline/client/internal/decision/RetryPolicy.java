@@ -119,7 +119,8 @@ final class RetryPolicy {
         delayNanos == 0
             ? Timing.MIN_BACKOFF_NANOS
             : Math.min(delayNanos * 3 / 2, Timing.MAX_BACKOFF_NANOS);
-    return delayNanos;
+    // Such a call has no claim to renew, and there can be thousands for as long as an outage lasts.
+    return isBlockedInDoubt ? Math.max(delayNanos, attempts.reserveInDoubtRetry()) : delayNanos;
   }
 
   String appendLastRelease(String wait) {
