@@ -44,4 +44,6 @@ The gateway now answers each, so at three times its capacity it commits less.
 
 **Profile.** 232 samples of the saturated loop: replies 29%, the generator 17%, starting attempts 13%, encoding 11%, flushes 11%. No method has more than 6% (`RecentLeases.hasOverlap`), so no cheap gain was found.
 
+A model-run tester later saw about 2,500 aborts by id hold most of `maxRequestCount` while commits were refused. They now pass the same admission.
+
 **Test.** `SaturatedClientTest`. Its three cases of overload fail without the limit.

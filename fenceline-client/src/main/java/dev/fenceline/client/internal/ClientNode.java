@@ -154,7 +154,7 @@ public final class ClientNode implements ClientEndpoint {
     DecisionKey key = id.toKey();
     encoder.routeDecision(key);
     InputRules.throwIfPresent(InputRules.describeDecision(key));
-    dispatcher.checkOpen();
+    dispatcher.admitCall();
     sessions.admitCall(coordinator.getHomeGroup(id));
     return coordinator.abortDecision(id);
   }

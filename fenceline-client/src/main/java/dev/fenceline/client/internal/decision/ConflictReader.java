@@ -64,7 +64,7 @@ final class ConflictReader {
     leases.removeIf(
         lease ->
             failure.effect() instanceof Effect.ReleaseLease release
-                ? lease.start() != release.start()
+                ? lease.start() != release.start() || isReleasedBy(lease, release)
                 : !overlaps(window, lease.start(), lease.end()));
     blockedWindows.removeIf(blocked -> !overlaps(window, blocked.start(), blocked.end()));
     boolean isBlocked = failure.reason() == FailureReason.RESOURCE_BLOCKED;
@@ -75,6 +75,12 @@ final class ConflictReader {
         failure.reason(),
         isBlocked ? Optional.empty() : leases.stream().findFirst(),
         isBlocked ? blockedWindows.stream().findFirst() : Optional.empty());
+  }
+
+  /** Such a lease is newer than the rejection, so it is not its cause. */
+  private static boolean isReleasedBy(ResourceState.Lease lease, Effect.ReleaseLease release) {
+    return lease.holder().equals(release.holder())
+        && release.end().orElse(lease.end()) == lease.end();
   }
 
   private static boolean overlaps(TimeWindow window, long start, long end) {

@@ -7,6 +7,7 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.ClientEndpoint;
 import dev.fenceline.client.ClientOptions;
 import dev.fenceline.client.Decision;
+import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.DecisionListener;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.protocol.runtime.Environment;
@@ -71,6 +72,8 @@ final class SaturatedClientTest {
     launchDecisions(1000);
 
     assertThatThrownBy(() -> client.readResource("T01/g0/berth").isDone())
+        .hasMessageContaining("this coordinator is overloaded");
+    assertThatThrownBy(() -> client.abort(new DecisionId("T01/g0", 0, "other")).isDone())
         .hasMessageContaining("this coordinator is overloaded");
     assertThat(launched.commit()).isNotDone();
   }
