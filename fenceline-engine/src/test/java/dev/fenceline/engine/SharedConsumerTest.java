@@ -543,6 +543,18 @@ final class SharedConsumerTest {
     assertThat(takeOver(3, createFiltered(3)).getInheritedCursor()).isLessThan(commandCursor);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The cluster file does not say which applications may run commands",
+      withExceptions = AssertionError.class)
+  void letsNoSubscriberTakeOver() {
+    addApplications(2, 3);
+    takeOver(2, createUnfiltered(2));
+    getGroup().acknowledgeBlocks(3);
+
+    assertThat(takeOver(3, createUnfiltered(2)).getActiveConsumer()).isEqualTo(2);
+  }
+
   @Nested
   final class BusyExecutor {
     /** The active instance advances between each two polls of consumer 2. */

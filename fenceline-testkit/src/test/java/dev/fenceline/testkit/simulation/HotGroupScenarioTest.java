@@ -10,6 +10,7 @@ import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 20 coordinators debit one account of a group that is short of CPU time. */
 final class HotGroupScenarioTest {
@@ -52,6 +53,27 @@ final class HotGroupScenarioTest {
     assertThat(load.countRefusals(burstEndSeconds + 3)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Admission is for a whole group, not for a resource",
+      withExceptions = AssertionError.class)
+  void refusesNoOtherDecisionOfAHotAccountsGroup() {
+    runDebits(3 * CAPACITY);
+
+    assertThat(load.listSamples(sample -> sample.isRefused && sample.kind == Kind.LOCAL)).isEmpty();
+  }
+
+  /** In overload, larger batches let the group commit over 300 decisions a second. */
+  @Test
+  @ExpectedToFail(
+      value = "Refusals start before the batches have grown",
+      withExceptions = AssertionError.class)
+  void refusesNothingJustBelowItsPeakRate() {
+    runDebits(300);
+
+    assertThat(load.countRefusals(0)).isZero();
+  }
+
   /** The successor shares its host, so this load saturates it. */
   @Test
   void keepsTheSaturatedSuccessorOfAKilledLeader() {
@@ -91,6 +113,13 @@ final class HotGroupScenarioTest {
             .filter(sample -> !sample.usesHotGroup())
             .toList();
     return DecisionLoad.computePercentile(samples, latency, 99);
+  }
+
+  private void runDebits(int totalRate) {
+    int endSeconds = 16;
+    addBaseLoad(endSeconds);
+    load.addLoad(Kind.HOT, totalRate - LOCAL_RATE - BASE_RATE, START_SECONDS, endSeconds);
+    load.runUntil(endSeconds);
   }
 
   private void addBaseLoad(int endSeconds) {
