@@ -134,16 +134,19 @@ class FaultInjector(ProcessFaults):
     def list_honest(self) -> list[str]:
         return [name for name in self.replicas if name not in self.cluster.liar_options]
 
+    def read_sequence(self, replica: str) -> float:
+        return self.cluster.read_metrics(replica).get("fenceline_committed_sequence", -1)
+
+    def read_head(self) -> float:
+        return max(map(self.read_sequence, self.list_honest()))
+
     def wait_for_rejoin(self, kind: str, replicas: list[str]) -> None:
         """Waits until `replicas` are active, and past every sequence that was committed before."""
 
-        def read_sequence(replica: str) -> float:
-            return self.cluster.read_metrics(replica).get("fenceline_committed_sequence", -1)
-
         def has_rejoined(replica: str) -> bool:
-            return self.cluster.is_active(replica) and read_sequence(replica) > head
+            return self.cluster.is_active(replica) and self.read_sequence(replica) > head
 
-        head = max(map(read_sequence, self.list_honest()))
+        head = self.read_head()
         with self.record_fault(kind, members=replicas) as fault:
             for replica in replicas:
                 if not wait_until(partial(has_rejoined, replica), self.rejoin_timeout_seconds):
