@@ -17,6 +17,13 @@ Found by a model-run reviewer, who compared the tests of `09359e4` and 0.3.0. Th
 | The simulator's `last_lease_end` | 0 for **every** format 2 commit, since the monitor's own verdict lacked the field; any larger value; any unknown one | `LeaseEndMonitor`: equality. A run that starts before version 5 may have a later date's time that the group's clock has reached, and 0 or unknown only for an attempt of version 3. | Passes |
 | Expected failures of restores and merged parts | A failed setup, a refusal, any `IllegalArgumentException` | The setup throws another type, and the failure is pinned. | `declaresTheLossOfAnEarlierRestoreThatNoHolderKnows` passes by a refusal, which it now asserts. |
 | `OverloadScenarioTest` | 51 of 600 decisions/s | 200 | 256 |
+| Waits in `RocksStateStoreTest`, `GroupAdditionIT`, `EffectStreamIT` and `WatchHubTest` | 60 s | 10 s again. `GroupAdditionIT` first waits until the added replicas are active. | Pass at load averages above 130 |
+| `SharedProcessIT` | A retired replica with a pid | The status lists only the neighbor, with its pid. | The first assertion could not hold: a bundle without a replica's current key does not list it. |
+| `BenchIT.commitsACrossGroupBurstInAColdCluster` | Everything: a miss aborted it. | Expected to fail, on 2 CPUs, so that no host passes it by its size. A failed run is an error. | On 4 shared CPUs 60 of 3,990 committed. |
+| `ZoneMoveIT` | It got 8 cores after a failure with no recorded cause. | 4 cores, and a warm-up of 25 s before the same 30 s of load | See below. |
+
+**`ZoneMoveIT` failed on its cold start.** On 4 shared cores 3 of 4 runs refused 143 to 440 decisions. In the two that were examined, commits took 3 s from the first second and 6 to 11 s by the fourth,
+and the latency fell below 1 s only after 15 to 25 s. That is the known cold burst. With the warm-up, 4 of 4 runs refused nothing, on 1 to 3 cores' worth of CPU time.
 
 **Format 2 in the scripts.** 11 client tests and 3 scenarios script format 1's messages, and name that format. One client test and 6 scenarios now run in both.
 The expected failure on slow disks is one of format 1 alone. `leavesSlowLinkButIgnoresDelayBetweenSites` compared two maxima of 100 latencies: in format 2 one commit took 11.4 ms
@@ -26,7 +33,8 @@ against a limit of 10.3, by a delay at the leader of the *other* group. Format 1
 
 ## Every scenario and planted bug in CI
 
-CI ran 1 of 8 black-box scenarios and 6 of 53 planted bugs. All scenarios still passed, at load averages of 90 to 160 on 32 cores, and every planted bug is detected.
+CI ran 1 of 8 black-box scenarios and 6 of 53 planted bugs. No scenario broke a promise, at load averages of 90 to 190 on 32 cores, and every planted bug is detected.
+`keys` failed once in its setup: in 25 s a starved group committed too few blocks to force a snapshot. It now also waits for 512 blocks.
 
 | option for the planted bugs | result |
 | --- | --- |

@@ -8,6 +8,7 @@ import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.cluster.LocalCluster;
 import dev.fenceline.protocol.json.Json;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -15,12 +16,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BenchIT {
   private static final String TRACE = "../examples/traces/berth-calls.jsonl";
+  private static final String COLD_BURST =
+      "benchmark --groups 2 --coordinators 4 --profile port --rate 4000 --seconds 1"
+          + " --warmup-seconds 0 --multi-group-share 1 --think-ms 0:0 --report ROOT/report.json";
 
   @TempDir Path root;
 
@@ -75,30 +79,44 @@ class BenchIT {
     }
   }
 
-  /** A known issue that depends on the host's speed, so a miss aborts the test. */
+  /** It runs on 2 CPUs, so that a larger host gives the same result. */
   @Test
-  void commitsACrossGroupBurstInAColdCluster() throws IOException {
-    JsonNode report = runColdBurst("--no-check");
-    int failedCount = report.required("refused").asInt() + report.required("unknown").asInt();
-    Assumptions.assumeTrue(
-        failedCount == 0, "a cold cluster refused or timed out failedCount=" + failedCount);
+  @ExpectedToFail(
+      value = "Cold JVMs are too slow for the burst",
+      withExceptions = AssertionError.class)
+  void commitsACrossGroupBurstInAColdCluster() throws IOException, InterruptedException {
+    String commandLine =
+        "taskset %s ../bin/fenceline %s --no-check".formatted(selectCpuMask(2), COLD_BURST);
+    var builder = new ProcessBuilder(splitWords(commandLine)).inheritIO();
+    builder.environment().put("FENCELINE_NO_BUILD", "1");
+    int exitCode = builder.start().waitFor();
+    if (exitCode != 0) {
+      throw new IllegalStateException("the benchmark has exitCode=" + exitCode);
+    }
+    JsonNode report = readReport("report.json");
+    assertThat(report.required("refused").asInt() + report.required("unknown").asInt()).isZero();
   }
 
   /** How many decisions it refuses depends on the host's speed, but none may hang or be wrong. */
   @Test
   void answersEveryDecisionOfACrossGroupBurstInAColdCluster() throws IOException {
-    JsonNode report = runColdBurst("--timeout-ms 180000");
+    runSuccessfully(COLD_BURST + " --timeout-ms 180000");
+    JsonNode report = readReport("report.json");
     assertThat(report.required("unknown").asInt()).isZero();
     assertThat(report.required("committed").asInt()).isPositive();
     assertThat(report.required("is_check_passed").asBoolean()).isTrue();
   }
 
-  private JsonNode runColdBurst(String options) throws IOException {
-    runSuccessfully(
-        "benchmark --groups 2 --coordinators 4 --profile port --rate 4000 --seconds 1"
-            + " --warmup-seconds 0 --multi-group-share 1 --think-ms 0:0 --report ROOT/report.json "
-            + options);
-    return readReport("report.json");
+  /** Returns the hexadecimal mask of the last {@code cpuCount} CPUs that this process may use. */
+  private static String selectCpuMask(int cpuCount) throws IOException {
+    String status = Files.readString(Path.of("/proc/self/status"));
+    var mask =
+        new BigInteger(
+            status.replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", ""), 16);
+    while (mask.bitCount() > cpuCount) {
+      mask = mask.clearBit(mask.getLowestSetBit());
+    }
+    return mask.toString(16);
   }
 
   private void runTwoShares() {
@@ -114,12 +132,14 @@ class BenchIT {
   }
 
   private void runSuccessfully(String commandLine) {
-    CommandResult result =
-        runCommand(
-            Arrays.stream(commandLine.split(" ", -1))
-                .map(word -> word.replace("ROOT", root.toString()))
-                .toArray());
+    CommandResult result = runCommand(splitWords(commandLine).toArray());
     assertThat(result.exitCode()).as(result.toString()).isZero();
+  }
+
+  private List<String> splitWords(String commandLine) {
+    return Arrays.stream(commandLine.split(" ", -1))
+        .map(word -> word.replace("ROOT", root.toString()))
+        .toList();
   }
 
   private JsonNode readReport(String name) throws IOException {

@@ -123,7 +123,11 @@ class SharedProcessIT {
 
     runCommand("member", "rotate", first, "--directory", root).getOutput();
     await().atMost(TIMEOUT).until(() -> ProcessFile.findProcess(directory, first).isEmpty());
+    // The bundle has no current key of the first replica, which therefore is not this host's.
+    assertThat(runClusterCommand("status", bundle, "--json").parseOutput().get("replicas"))
+        .hasSize(1);
     assertThat(readReplica(second).get("state").asText()).isEqualTo("ACTIVE");
+    assertThat(readReplica(second).get("pid").asText()).isEqualTo(pid);
     assertThat(directory.getLogFile(first)).content().contains(first + " is retired");
     assertThat(directory.getLogFile(second)).content().doesNotContain("stopping");
 

@@ -163,12 +163,9 @@ final class EffectStreamIT {
     for (int index = 0; index < 1_000; index++) {
       readers.add(openReader("prefix=T01/quay/berth-" + index % 10));
     }
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .untilAsserted(
-            () ->
-                assertThat(caller.getText("/metrics"))
-                    .contains("gateway_effect_streams 1000.0", "gateway_effect_subscriptions 1.0"));
+    await().until(() -> caller.getText("/metrics").contains("gateway_effect_streams 1000.0"));
+    // A reader that has caught up then leaves its own subscription.
+    await().until(() -> caller.getText("/metrics").contains("gateway_effect_subscriptions 1.0"));
 
     appendBranch(3, "T01/quay/account");
     appendBranch(

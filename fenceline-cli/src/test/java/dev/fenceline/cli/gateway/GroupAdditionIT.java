@@ -19,7 +19,6 @@ import dev.fenceline.protocol.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -34,8 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Adds a group to a cluster of real processes, none of which restarts. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GroupAdditionIT {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path root;
 
@@ -55,7 +52,7 @@ class GroupAdditionIT {
         JsonNode earlyPage = gateway.getJson("/v1/resources?limit=1");
 
         assertThat(runCommand("group add").getOutput()).contains("Added group 1.");
-        runCommand("cluster start").getOutput();
+        runCommand("cluster start --wait-active").getOutput();
         runCommand("terminal add T02 --groups 1 --grant 0,1").getOutput();
         commitLines(client, "late", "T02/bank", "T01/bank");
 
@@ -72,10 +69,8 @@ class GroupAdditionIT {
             .containsExactly("2", "1");
         assertThat(runCommand("zone list --seconds 1").getOutput())
             .containsPattern("T01/bank +0 +0.0 +1 +[0-9]+\\RT02/bank +1 +0.0 +1 +[0-9]+");
-        await().atMost(TIMEOUT).until(() -> runCommand("cluster health").exitCode() == 0);
-        await()
-            .atMost(TIMEOUT)
-            .until(() -> gateway.getJson("/v1/status").get("groups").size() == 2);
+        await().until(() -> runCommand("cluster health").exitCode() == 0);
+        await().until(() -> gateway.getJson("/v1/status").get("groups").size() == 2);
 
         assertThat(commitLines(client, "added", "T02/bank").commitTimestamp() % 2).isOne();
 
@@ -114,11 +109,12 @@ class GroupAdditionIT {
             .isZero();
       }
       runOnHosts("start");
+      runOnHosts("start --wait-active");
       runCommand("terminal add T02 --groups 1 --grant 0").getOutput();
       try (FencelineClient client = FencelineClient.open(root.resolve("hosts/localhost"), 0)) {
         commitLines(client, "late", "T02/bank", "T01/bank");
       }
-      await().atMost(TIMEOUT).until(() -> runCommand("cluster health").exitCode() == 0);
+      await().until(() -> runCommand("cluster health").exitCode() == 0);
     } finally {
       runOnHosts("stop");
     }
@@ -135,7 +131,10 @@ class GroupAdditionIT {
   private void runOnHosts(String action) throws IOException {
     DurableFiles.listFiles(root.resolve("hosts")).parallelStream()
         .forEach(
-            host -> CommandResult.runCommand("cluster", action, "--directory", host).getOutput());
+            host ->
+                CommandResult.runCommand(
+                        (Object[]) ("cluster " + action + " --directory " + host).split(" "))
+                    .getOutput());
   }
 
   private void restoreFirstGroup(LocalCluster cluster) throws Exception {

@@ -368,7 +368,7 @@ class WatchHubTest {
   }
 
   private static void waitUntil(Callable<Boolean> condition) {
-    await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(1)).until(condition);
+    await().pollInterval(Duration.ofMillis(1)).until(condition);
   }
 
   /** HTTP/1.0 has no chunks. */

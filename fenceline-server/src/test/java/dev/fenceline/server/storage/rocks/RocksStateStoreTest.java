@@ -121,10 +121,7 @@ class RocksStateStoreTest {
         long expectedSequence = sequence;
         fixture.runUntil(() -> store.getDurableSequence() == expectedSequence);
       }
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptions()
-          .until(() -> measureStateBytes() < 20 * 100_000);
+      await().ignoreExceptions().until(() -> measureStateBytes() < 20 * 100_000);
     }
   }
 
@@ -149,10 +146,7 @@ class RocksStateStoreTest {
 
       // The views are closed only now, so the compactions so far had to keep the pruned rows.
       fixture.runUntil(() -> true);
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptions()
-          .until(() -> measureStateBytes() < 20_000_000);
+      await().ignoreExceptions().until(() -> measureStateBytes() < 20_000_000);
     }
   }
 
@@ -164,10 +158,7 @@ class RocksStateStoreTest {
         storeResults(store, sequence, 1000, () -> StorageFixture.createRandomBytes(1000));
       }
 
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptions()
-          .until(() -> measureStateBytes() < 1_000_000);
+      await().ignoreExceptions().until(() -> measureStateBytes() < 1_000_000);
       assertThat(store.get(StateReader.createSequenceKey(StateReader.OUTBOX_SPACE, 2500)))
           .isEqualTo(StorageFixture.createRandomBytes(1000));
     }
@@ -443,7 +434,6 @@ class RocksStateStoreTest {
         expected.putAll(listRows(sequence));
       }
       await()
-          .atMost(Duration.ofMinutes(1))
           .ignoreExceptions()
           .untilAsserted(() -> assertThat(findFiles(path, ".sst").size()).isLessThan(20));
     }
@@ -475,10 +465,7 @@ class RocksStateStoreTest {
         store.storeCheckpoint(checkpoint, StateStore.View::close);
         store.flushCheckpoints();
       }
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptions()
-          .until(() -> !findFiles(path, ".blob").isEmpty());
+      await().ignoreExceptions().until(() -> !findFiles(path, ".blob").isEmpty());
     }
     assertThat(findFiles(path, ".blob")).hasSizeLessThanOrEqualTo(4);
   }
