@@ -211,8 +211,8 @@ def may_expire_snapshot(record: RunRecord, call: Json) -> bool:
     """A restore ends the snapshots that span it, and their streams. A zone move ends only pages."""
     if call["response"].get("code") != "SNAPSHOT_EXPIRED":
         return False
-    start_us: int = call.get("snapshot_start_us", call["start_us"])
-    end_us: int = call["end_us"]
+    start_us = int(call.get("snapshot_start_us") or call["start_us"])
+    end_us = int(call["end_us"])
     return start_us < record.loss.time_us < end_us or (
         call["kind"] in ("snapshot_page", "free_windows", "holder_leases")
         and any(m["start_us"] < end_us and start_us < m["end_us"] for m in record.zone_moves.moves)
