@@ -31,11 +31,15 @@ import java.util.Map;
  * leave the earlier decisions undecided. An instance sends one run of pages.
  */
 public final class MovedCommitCopy {
-  private final GroupScanner.PageReader reader;
+  /** Up to 512 KiB of names share a round trip to the target. */
+ private static final int PAGES_PER_ROUND = 8;
+
+ private final GroupScanner.PageReader reader;
   private final GroupScanner.Inspector inspector;
   private final ZoneTransfer transfer;
   private final ZoneMove move;
-  private final MovedCommits.Builder page = MovedCommits.newBuilder();
+  private final List<MovedCommits> fullPages = new ArrayList<>();
+ private final MovedCommits.Builder page = MovedCommits.newBuilder();
 
   /**
    * The commits of repairs wait for {@link #attemptIds}, since a verdict can follow its effects.
@@ -64,7 +68,7 @@ public final class MovedCommitCopy {
     return config.getProtocolVersion().usesEveryRestoreSource() && !target.getHasCommitNames();
   }
 
-  /** Reads the source's retained blocks through {@code lastSequence}, and sends every full page. */
+  /** Reads the source's retained blocks through {@code lastSequence}, and sends most of their names. */
   void copyCommits(long lastSequence) throws IOException {
     copiedSequence =
         GroupScanner.scanResults(
@@ -111,7 +115,8 @@ public final class MovedCommitCopy {
               .setAttemptId(attemptIds.getOrDefault(repair.getDecision(), ByteString.EMPTY))
               .build());
     }
-    transfer.recordCommits(page.setIsLast(true).build());
+    sendFullPages();
+ transfer.recordCommits(List.of(page.setIsLast(true).build()));
   }
 
   private void addResult(Result result) throws IOException {
@@ -133,9 +138,16 @@ public final class MovedCommitCopy {
     pageByteCount += commit.getSerializedSize();
     if (page.getCommitsCount() == Limits.MAX_REQUESTS_PER_BATCH
         || pageByteCount >= Limits.ZONE_PAGE_BYTES) {
-      transfer.recordCommits(page.build());
-      page.clearCommits();
-      pageByteCount = 0;
+      fullPages.add(page.build()); page.clearCommits(); pageByteCount = 0; }
+    if (fullPages.size() == PAGES_PER_ROUND) {
+      sendFullPages();
+    }
+  }
+
+  private void sendFullPages() throws IOException {
+    if (!fullPages.isEmpty()) {
+      transfer.recordCommits(fullPages);
+      fullPages.clear();
     }
   }
 

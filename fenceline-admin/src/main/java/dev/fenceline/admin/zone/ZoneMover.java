@@ -1,5 +1,6 @@
 package dev.fenceline.admin.zone;
 
+import dev.fenceline.admin.restore.GroupScanner;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.delivery.Position;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -124,16 +125,18 @@ public final class ZoneMover {
   /** It precedes the seal, so that a source which fails after the seal takes no name along. */
   private void copyCommitNames(ZoneMove move, ZoneTransfer transfer) throws IOException {
     ZoneMoveStatus source = transfer.inspectSource();
-    listener.onProgress(source, "copying the names of the zone's commits");
-    MovedCommitCopy commits = createCommitCopy(move, transfer);
+    GroupScanner.PageReader reader =
+        (group, afterSequence) -> {
+          listener.onProgress(source, "copying the names of the zone's commits, at sequence=%d of %d".formatted(afterSequence, source.getSequence()));
+          return access.readPage(group, afterSequence);
+        };
+    MovedCommitCopy commits = createCommitCopy(reader, move, transfer);
     // The source stores each change from the start of the export, so the long read comes first.
     commits.copyCommits(source.getSequence());
     commits.finishCopy(transfer.startExport().getSequence());
   }
 
-  private MovedCommitCopy createCommitCopy(ZoneMove move, ZoneTransfer transfer) {
-    return new MovedCommitCopy(
-        access, inspection -> inspectGroup(move.source(), inspection), transfer, move);
+  private MovedCommitCopy createCommitCopy(GroupScanner.PageReader reader, ZoneMove move, ZoneTransfer transfer) { return new MovedCommitCopy(reader, inspection -> inspectGroup(move.source(), inspection), transfer, move);
   }
 
   /** Gives the target of each completed move of protocol version 4 the names of its commits. */
@@ -144,7 +147,7 @@ public final class ZoneMover {
       if (seal != null && !log.isExcluded(move.source()) && !log.isExcluded(move.target())) {
         access.awaitMembership(move.source());
         access.awaitMembership(move.target());
-        createCommitCopy(move, new ZoneTransfer(this::runSteps, move))
+        createCommitCopy(access, move, new ZoneTransfer(this::runSteps, move))
             .copyMissingNames(access.getConfig(), seal);
       }
     }
@@ -203,7 +206,7 @@ public final class ZoneMover {
     if (source.hasSeal()) {
       awaitTargetConsumers(move, transfer, source);
       // Only a move that began under protocol version 4 can be sealed without the names.
-      createCommitCopy(move, transfer).copyMissingNames(access.getConfig(), source.getSeal());
+      createCommitCopy(access, move, transfer).copyMissingNames(access.getConfig(), source.getSeal());
     }
     access.publishChange(
         transfer.createEnd(source.hasSeal() ? source.getSeal() : null),

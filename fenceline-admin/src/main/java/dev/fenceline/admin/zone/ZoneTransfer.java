@@ -75,8 +75,9 @@ public final class ZoneTransfer {
     return runStep(move.source(), createStep().setExportPageIndex(0));
   }
 
-  void recordCommits(MovedCommits commits) throws IOException {
-    runStep(move.target(), createStep().setRecordCommits(commits));
+  /** The target may order {@code pages} in any way. */
+  void recordCommits(List<MovedCommits> pages) throws IOException {
+    runSteps(move.target(), pages.stream().map(page -> createStep().setRecordCommits(page).build()).toList());
   }
 
   /** For a sealed move: copies the pages that the target lacks, and activates it. */

@@ -80,6 +80,23 @@ class BusyZoneMoveTest extends RecoveryTestBase {
     assertThat(mover.finishMove(move).move().state()).isEqualTo(ZoneMove.State.COMPLETED);
   }
 
+  @Test
+  void sendsTheNamesOfALongHistoryInFewRoundTrips() throws IOException {
+    access.isStepLost = _ -> false;
+    for (int index = 0; index < 2_500; index++) {
+      planner.commitEffects(0, false, new Effect.PostLedgerLine("T01/z0/fees", 1, 0, ""));
+    }
+
+    mover.finishMove(move);
+
+    assertThat(access.rounds)
+        .filteredOn(steps -> steps.getFirst().hasRecordCommits())
+        .hasSize(3)
+        .flatExtracting(steps -> steps)
+        .flatExtracting(step -> step.getRecordCommits().getCommitsList())
+        .hasSize(RESOURCE_COUNT + 2_500);
+  }
+
   /** Adds half a page. */
   private void commitLeases(int gate) {
     planner.commitEffects(

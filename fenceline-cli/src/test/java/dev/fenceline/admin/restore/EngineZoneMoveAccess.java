@@ -20,7 +20,10 @@ final class EngineZoneMoveAccess implements ZoneMoveAccess {
   /** Selects the steps that time out. */
   Predicate<ZoneMoveRequest> isStepLost = _ -> false;
 
-  private final EngineCluster cluster;
+  /** The steps of each round trip so far. */
+ final List<List<ZoneMoveRequest>> rounds = new ArrayList<>();
+
+ private final EngineCluster cluster;
 
   EngineZoneMoveAccess(EngineCluster cluster) {
     this.cluster = cluster;
@@ -40,7 +43,8 @@ final class EngineZoneMoveAccess implements ZoneMoveAccess {
 
   @Override
   public List<Certificate> submitSteps(int group, List<ZoneMoveRequest> steps) throws IOException {
-    List<Certificate> replies = new ArrayList<>();
+    rounds.add(steps);
+ List<Certificate> replies = new ArrayList<>();
     for (ZoneMoveRequest step : steps) {
       if (isStepLost.test(step)) {
         throw new IOException("timeout");

@@ -1,5 +1,6 @@
 package dev.fenceline.engine.decision;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.MemoryStateReader;
@@ -59,6 +60,22 @@ class DecisionRowCacheTest {
     store.readCount = 0;
     putNewRows(100_000, 110_000);
     assertThat(store.readCount).isLessThan(10_000 / 50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The filter is not stored, and learns 4 stored names for each lookup",
+      withExceptions = IllegalStateException.class)
+  void readsStoreForFewNewNamesRightAfterARestart() {
+    putNewRows(0, 100_000);
+    restartCache();
+    store.readCount = 0;
+
+    putNewRows(100_000, 110_000);
+
+    if (store.readCount >= 10_000 / 50) {
+      throw new IllegalStateException("10,000 new names took read_count=" + store.readCount);
+    }
   }
 
   @Test
