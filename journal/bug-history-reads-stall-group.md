@@ -12,6 +12,10 @@
 - Charging fast reads too would keep a busy reader paced for ever after one collection.
 - `ScanQueue`'s 5% and its burst of 0.5 s suit steps of microseconds. A history page is one step of milliseconds.
 
+**Measured.** In the tester's case, the other coordinator's p50 was 36 ms before the reads and 41 ms during them, with no leader change. Of the reads, 121 were answered, 5,950 refused and 484 timed out.
+
+**Not paced.** A read that a faulty coordinator orders through the log meets only the block budget.
+
 **Cost.** One reader's consecutive slow reads take up to 5 times as long.
 
 **Tests.** `LargeStateScenarioTest.LongHistory.defersAReadersHistoryPagesBeyond25000Blocks`, `ReadPacerTest`.

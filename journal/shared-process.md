@@ -50,6 +50,9 @@ With 4 groups, a process holds a follower of each and finds more signatures in i
 - Under systemd each replica keeps its unit. A shell script waits there while the shared process holds the pid file. After a crash of the JVM the replicas therefore restart apart, which isolates a replica that caused it.
   `SharedProcessIT` runs that script, and `systemd-analyze verify` accepts the units. They have not run under systemd.
 
+An exhausted heap ends all replicas of a process, and that stays so. A JVM has one heap, and throws the error in whichever thread allocates next, so it cannot name the replica at fault.
+No promise depends on it: a process has at most one member of each group, like its host, and `--replicas-per-process 1` separates them.
+
 ## Compactions
 
 Flushes were already staggered by a seventh of their interval. But every replica compacted at its twelfth level-0 file, so a group's seven compactions began within 10 s, and one of over 3 s overlapped two others.

@@ -13,6 +13,7 @@ Two runs of 230 s reached 3.4 million commits in 2.4 GB with past leases, and 3.
 - Execution did not slow down with the size, but the first interval includes the JIT warm-up, so it overstates an empty state's cost.
 - After the reopening at 1.6 million, a commit cost 44 and 51 µs instead of 25 and 28, and recovered within 800,000 commits. The scan that fills the [filter of names](decision-cost.md) is the likely cause; it was not profiled.
   If so, that period grows with the state, and would last over a day with a week of data at the design load.
+  A scan step in every block would end it in about 20 minutes, but add an estimated 0.3 ms to each block to save 20 µs. Only a stored filter removes it, which means rewriting up to 32 MiB with checkpoints. Neither was built; `DecisionRowCacheTest.readsStoreForFewNewNamesRightAfterARestart` is expected to fail.
 
 ## Not measured
 

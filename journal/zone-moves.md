@@ -61,3 +61,10 @@ The machine ran other work, with load averages of 40 to 100 on 32 cores, so the 
 | `simulate --zone-moves`, seeds 0 to 79 | 298 completed moves, 168 returns and 31 cancellations. Each of the 5 interruptions hit each of the 8 steps at least twice. |
 
 The effect of a copy on the other zones' p99 is not measured: the p99 of all commits varied between 27 and 393 ms from second to second in that run. It needs a quiet machine.
+A later run, also on a busy one, moved a zone of 2.6 million leases beside 50 commits a second in another zone of the source. Their p50 / p99 were 14 / 196 ms before, 19 / 178 ms while the names were read, 14 / 64 ms during the copy, and 6 / 15 ms afterwards. An earlier rise of 9 to 28 times did not recur.
+
+## The time to read the source's history
+
+With a heap of 128 MiB, the names took 4.3 s for 200,000 commits of another zone, and 21.6 s for as many of the moving zone. Only repairs are held in memory.
+The second case sent 256 names in each round trip. With 8 such pages in each, 100,000 commits took 9.3, 10.3, 10.5 and 11.4 s, against 13.3, 14.7, 15.7 and 16.2 s in alternating runs (`BusyZoneMoveTest.sendsTheNamesOfALongHistoryInFewRoundTrips`). The command now also prints the block that it has reached.
+At these rates, a week of 150 decisions/s takes from half an hour to 2.6 hours, and an interrupted command reads from the start. The zone is served meanwhile. The rest was not profiled.

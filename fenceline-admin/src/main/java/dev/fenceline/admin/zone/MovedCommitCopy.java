@@ -32,14 +32,14 @@ import java.util.Map;
  */
 public final class MovedCommitCopy {
   /** Up to 512 KiB of names share a round trip to the target. */
- private static final int PAGES_PER_ROUND = 8;
+  private static final int PAGES_PER_ROUND = 8;
 
- private final GroupScanner.PageReader reader;
+  private final GroupScanner.PageReader reader;
   private final GroupScanner.Inspector inspector;
   private final ZoneTransfer transfer;
   private final ZoneMove move;
   private final List<MovedCommits> fullPages = new ArrayList<>();
- private final MovedCommits.Builder page = MovedCommits.newBuilder();
+  private final MovedCommits.Builder page = MovedCommits.newBuilder();
 
   /**
    * The commits of repairs wait for {@link #attemptIds}, since a verdict can follow its effects.
@@ -68,7 +68,9 @@ public final class MovedCommitCopy {
     return config.getProtocolVersion().usesEveryRestoreSource() && !target.getHasCommitNames();
   }
 
-  /** Reads the source's retained blocks through {@code lastSequence}, and sends most of their names. */
+  /**
+   * Reads the source's retained blocks through {@code lastSequence}, and sends most of their names.
+   */
   void copyCommits(long lastSequence) throws IOException {
     copiedSequence =
         GroupScanner.scanResults(
@@ -116,7 +118,7 @@ public final class MovedCommitCopy {
               .build());
     }
     sendFullPages();
- transfer.recordCommits(List.of(page.setIsLast(true).build()));
+    transfer.recordCommits(List.of(page.setIsLast(true).build()));
   }
 
   private void addResult(Result result) throws IOException {
@@ -138,7 +140,10 @@ public final class MovedCommitCopy {
     pageByteCount += commit.getSerializedSize();
     if (page.getCommitsCount() == Limits.MAX_REQUESTS_PER_BATCH
         || pageByteCount >= Limits.ZONE_PAGE_BYTES) {
-      fullPages.add(page.build()); page.clearCommits(); pageByteCount = 0; }
+      fullPages.add(page.build());
+      page.clearCommits();
+      pageByteCount = 0;
+    }
     if (fullPages.size() == PAGES_PER_ROUND) {
       sendFullPages();
     }

@@ -127,7 +127,10 @@ public final class ZoneMover {
     ZoneMoveStatus source = transfer.inspectSource();
     GroupScanner.PageReader reader =
         (group, afterSequence) -> {
-          listener.onProgress(source, "copying the names of the zone's commits, at sequence=%d of %d".formatted(afterSequence, source.getSequence()));
+          listener.onProgress(
+              source,
+              "copying the names of the zone's commits, at sequence=%d of %d"
+                  .formatted(afterSequence, source.getSequence()));
           return access.readPage(group, afterSequence);
         };
     MovedCommitCopy commits = createCommitCopy(reader, move, transfer);
@@ -136,7 +139,10 @@ public final class ZoneMover {
     commits.finishCopy(transfer.startExport().getSequence());
   }
 
-  private MovedCommitCopy createCommitCopy(GroupScanner.PageReader reader, ZoneMove move, ZoneTransfer transfer) { return new MovedCommitCopy(reader, inspection -> inspectGroup(move.source(), inspection), transfer, move);
+  private MovedCommitCopy createCommitCopy(
+      GroupScanner.PageReader reader, ZoneMove move, ZoneTransfer transfer) {
+    return new MovedCommitCopy(
+        reader, inspection -> inspectGroup(move.source(), inspection), transfer, move);
   }
 
   /** Gives the target of each completed move of protocol version 4 the names of its commits. */
@@ -206,7 +212,8 @@ public final class ZoneMover {
     if (source.hasSeal()) {
       awaitTargetConsumers(move, transfer, source);
       // Only a move that began under protocol version 4 can be sealed without the names.
-      createCommitCopy(access, move, transfer).copyMissingNames(access.getConfig(), source.getSeal());
+      createCommitCopy(access, move, transfer)
+          .copyMissingNames(access.getConfig(), source.getSeal());
     }
     access.publishChange(
         transfer.createEnd(source.hasSeal() ? source.getSeal() : null),

@@ -77,7 +77,9 @@ public final class ZoneTransfer {
 
   /** The target may order {@code pages} in any way. */
   void recordCommits(List<MovedCommits> pages) throws IOException {
-    runSteps(move.target(), pages.stream().map(page -> createStep().setRecordCommits(page).build()).toList());
+    runSteps(
+        move.target(),
+        pages.stream().map(page -> createStep().setRecordCommits(page).build()).toList());
   }
 
   /** For a sealed move: copies the pages that the target lacks, and activates it. */

@@ -21,9 +21,9 @@ final class EngineZoneMoveAccess implements ZoneMoveAccess {
   Predicate<ZoneMoveRequest> isStepLost = _ -> false;
 
   /** The steps of each round trip so far. */
- final List<List<ZoneMoveRequest>> rounds = new ArrayList<>();
+  final List<List<ZoneMoveRequest>> rounds = new ArrayList<>();
 
- private final EngineCluster cluster;
+  private final EngineCluster cluster;
 
   EngineZoneMoveAccess(EngineCluster cluster) {
     this.cluster = cluster;
@@ -44,7 +44,7 @@ final class EngineZoneMoveAccess implements ZoneMoveAccess {
   @Override
   public List<Certificate> submitSteps(int group, List<ZoneMoveRequest> steps) throws IOException {
     rounds.add(steps);
- List<Certificate> replies = new ArrayList<>();
+    List<Certificate> replies = new ArrayList<>();
     for (ZoneMoveRequest step : steps) {
       if (isStepLost.test(step)) {
         throw new IOException("timeout");

@@ -1,6 +1,5 @@
 package dev.fenceline.engine.decision;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.engine.MemoryStateReader;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DecisionRowCacheTest {
   private static final NamedDecisionRow ABSENT_ROW = createRow(-1);
