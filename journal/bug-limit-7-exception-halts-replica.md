@@ -16,4 +16,10 @@ may be half changed. A certified block repeats the exception on every replica an
 
 The last one never had a `complete_commit` or a `void_lost_blocks` accepted.
 
+Under rules version 5, the engine fuzzer ran 10 times for each of the seeds 1,200 to 2,299, and threw nothing. It had 1.1 million clock reports, 49,189 resumptions and 19,709 prunings accepted, and 23 kinds of restore request, both of those among them.
+Its counts show no accepted request of a zone move, which only the simulator's own runs cover.
+That gap matters: at the same time, a model-run tester found a trigger in a restore after a zone had moved away and back.
+
+Rejected on paper: rolling such a block back and refusing its requests. A replica cannot tell a defect that all share from its own damaged row, and would sign a receipt that the others do not.
+
 **Status.** The limit stays, since a replica that went on could answer wrongly. It has no known trigger, and so no test.

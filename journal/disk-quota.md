@@ -27,6 +27,14 @@ A refused commit is normally resolved, which stores a result. So launch replies 
 `DiskReserveScenarioTest.commitsAfterAnotherCoordinatorHasOfferedADiskOfDecisions` used to set the nearly full flag after 50 decisions, with a constant free space. It now takes the free space from the size of the state,
 and also restarts all replicas. `answersLookupsBeyondTheQuotaWithoutFillingTheDisks` and `commitsForACoordinatorAgainOnceSpaceIsAdded` cover the rest.
 
+## On processes
+
+One run: 7 replicas, each on a tmpfs of 260 MiB with a minimum of 16 MiB, on a busy machine. One coordinator committed about 1,450 decisions/s of the port mix, and reached its quota after about 130 s, with 100 MiB free.
+Most of that is the room for the next compaction, which rewrites nearly all tables of so small a state. After 20 s more of that load, the other coordinator committed about 100 decisions/s for 15 s without an error. No replica exited.
+
+During the flood, replicas were nearly full for moments, which refuses every coordinator. The likely cause is that a compaction's output counts twice until the next estimate, and that the quota is higher while its input is left out.
+The margin of the quota was about 10 MiB on these disks. No larger disk was measured.
+
 ## Limits
 
 Three coordinators that flood in turn leave 1/729 of the disk until the first one's data is pruned. A faulty replica can order a coordinator's batches beyond the quota while it leads, and forward its requests that start no work.
