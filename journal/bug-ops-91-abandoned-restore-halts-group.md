@@ -19,7 +19,7 @@ A replica already refused its original directory; the error now says to keep the
 The tester's script deletes the files, and still halts the group. A copy that restores again kept all 21 commits and committed, with 2 replicas that started on the first restore's directories
 before or after the acceptance. After the halt, `backup --allow-lost-votes` and a restore also kept every commit.
 
-**Open.** Original directories that run without the file still halt at one restored replica: `GroupRestartTests.commitsOnTheOriginalDisksBesideOneRestoredReplica` is expected to fail.
+**A limit of the fault model.** Original directories that run without the file still halt at one restored replica: `GroupRestartTests.commitsOnTheOriginalDisksBesideOneRestoredReplica` is expected to fail.
 It ends with 5 marked replicas in the restart epoch, and its control commits. A second model-run fixer found no small sound fix. It considered ignoring the proofs of a restore that has no operator signature.
 The epoch certificate and the prepare votes carry no receipt, so the originals would still enter the restart epoch, and sign in it a second time without their first votes.
 The first blocks of an accepted restore are unsigned too. The mark is what keeps these disks from contradicting their votes, so the halt is the safe result, and a second restore ends it.

@@ -71,6 +71,7 @@ public final class ConsensusNode implements Consensus {
     context.state.raiseEpoch(
         EpochProof.newBuilder().setEpoch(context.signatures.getOwnStartEpoch()).build());
     recovery.start();
+    statusExchange.setLastOwnVote(recovery.signLogId());
     countedSequence = context.chain.getCommitted().getSequence();
     isStarted = true;
     context.uncommittedEpochCount = 1;

@@ -8,6 +8,7 @@ import dev.fenceline.protocol.wire.ConsensusMessage;
 import dev.fenceline.protocol.wire.PeerStatus;
 import dev.fenceline.protocol.wire.ReplicaSignature;
 import dev.fenceline.protocol.wire.RestartBoundary;
+import dev.fenceline.protocol.wire.SignedPrepareVote;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -54,6 +55,29 @@ final class Recovery {
       markForgottenVotes("its log is empty, damaged or marked");
       context.isAwaitingRestarts = true;
     }
+  }
+
+  /**
+   * Returns what a replica that has never voted shows in place of its last vote: the id of its log.
+   * The 4 peers that answer its probes thus have it before its first real vote.
+   */
+  SignedPrepareVote signLogId() {
+    if (!isNewLog()) {
+      return SignedPrepareVote.getDefaultInstance();
+    }
+    BlockId block = Rank.GENESIS.toBlockId(log.getId());
+    return SignedPrepareVote.newBuilder()
+        .setBlock(block)
+        .setSignature(
+            context.signatures.sign(
+                Keyring.Domain.LOG_ID, ConsensusEncoding.encodePrepareVote(context.group, block)))
+        .build();
+  }
+
+  private boolean isNewLog() {
+    return !log.getId().isEmpty()
+        && !context.hasForgottenVotes
+        && context.state.isAboveAllVotes(new Rank(0, 1));
   }
 
   /** Returns the nonce that {@code peer} should repeat, or 0 if it has done so. */
@@ -197,15 +221,21 @@ final class Recovery {
 
   private void checkPrepareVote(BlockId block, ByteString signature) {
     Rank rank = Rank.fromBlockId(block);
+    boolean isLogId = rank.equals(Rank.GENESIS);
     // A restart of the group replaces the log, and starts above the epochs of all earlier votes.
     if (rank.epoch() >= context.state.restarts.getLatestEpoch()
-        && context.state.isAboveAllVotes(rank)
+        && (isLogId
+            ? !signature.isEmpty() && isNewLog() && !block.getHash().equals(log.getId())
+            : context.state.isAboveAllVotes(rank))
         && context.signatures.isValid(
             context.ownIndex,
-            Keyring.Domain.PREPARE,
+            isLogId ? Keyring.Domain.LOG_ID : Keyring.Domain.PREPARE,
             ConsensusEncoding.encodePrepareVote(context.group, block),
             signature)) {
-      markForgottenVotes("its log lacks its prepare vote at " + rank);
+      markForgottenVotes(
+          isLogId
+              ? "it has run on another formatted directory"
+              : "its log lacks its prepare vote at " + rank);
     }
   }
 

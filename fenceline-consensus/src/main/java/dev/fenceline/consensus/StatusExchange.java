@@ -91,18 +91,29 @@ final class StatusExchange {
       context.restartRank = null;
     }
     SignedPrepareVote vote = status.getLastVote();
-    if (vote.getSerializedSize() <= MAX_VOTE_BYTES
-        && Rank.fromBlockId(vote.getBlock()).isAbove(Rank.fromBlockId(link.lastVote.getBlock()))) {
-      link.lastVote = vote;
-      if (context.state.firstPeerVotes.putIfAbsent(peer.index, vote) == null) {
-        // It is durable before this replica's next commit vote, so it needs no sync of its own.
-        context.log.appendVotingState();
-      }
+    if (vote.hasBlock() && vote.getSerializedSize() <= MAX_VOTE_BYTES) {
+      recordVote(peer, vote);
     }
     boolean isNewProbe = status.getProbeNonce() != link.replyNonce;
     link.replyNonce = status.getProbeNonce();
     if (link.replyNonce != 0 && (isNewProbe || !link.hasSentThisTick)) {
       sendStatus(peer);
+    }
+  }
+
+  /** The log keeps the id of the peer's first log, until its first real vote replaces that. */
+  private void recordVote(Peer peer, SignedPrepareVote vote) {
+    Link link = links[peer.index];
+    boolean isHigher =
+        Rank.fromBlockId(vote.getBlock()).isAbove(Rank.fromBlockId(link.lastVote.getBlock()));
+    if (isHigher) {
+      link.lastVote = vote;
+    }
+    SignedPrepareVote first = context.state.firstPeerVotes.get(peer.index);
+    if (first == null || (isHigher && Rank.fromBlockId(first.getBlock()).equals(Rank.GENESIS))) {
+      context.state.firstPeerVotes.put(peer.index, vote);
+      // It is durable before this replica's next commit vote, so it needs no sync of its own.
+      context.log.appendVotingState();
     }
   }
 

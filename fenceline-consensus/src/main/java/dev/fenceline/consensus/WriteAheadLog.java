@@ -23,6 +23,11 @@ public interface WriteAheadLog {
    */
   boolean mayHaveLostRecords();
 
+  /**
+   * Returns a value that differs for each log that is ever created, or none if it has no such id.
+   */
+  ByteString getId();
+
   /** Durably sets or clears the marker before it returns. */
   void setMayHaveLostRecords(boolean value);
 

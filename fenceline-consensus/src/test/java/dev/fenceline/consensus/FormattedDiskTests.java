@@ -6,10 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A formatted disk claims that its replica has never voted, also if it is a second copy. */
 final class FormattedDiskTests {
@@ -36,28 +35,45 @@ final class FormattedDiskTests {
   }
 
   /** The replica votes once, and loses its disk before its next status. */
-  @Nested
-  final class EarlyLoss {
-    private final TestGroup group = new TestGroup(1, Map.of());
-    private final TestReplica reinstalled = group.getReplica(6);
-
-    @BeforeEach
-    void reinstallAfterTheFirstVote() {
-      group.replicas.forEach(TestReplica::start);
-      group.waitUntilAllActive();
-      group.commitRequest(SECOND);
-      reinstalled.kill();
-      group.commitRequest(SECOND);
-      group.runFor(SECOND);
-      reinstalled.restartOn(new TestDisk());
-      group.runFor(10 * MILLISECOND);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsASecondFormattedDiskAfterOneVote(boolean restartsPeers) {
+    TestGroup group = new TestGroup(1, Map.of());
+    TestReplica reinstalled = group.getReplica(6);
+    group.replicas.forEach(TestReplica::start);
+    group.waitUntilAllActive();
+    group.commitRequest(SECOND);
+    reinstalled.kill();
+    group.commitRequest(SECOND);
+    if (restartsPeers) {
+      group.replicas.subList(0, 6).forEach(peer -> peer.losePower(0));
+      group.replicas.subList(0, 6).forEach(TestReplica::start);
     }
+    group.runFor(SECOND);
 
-    @Test
-    @ExpectedToFail(value = "No peer has learned a vote", withExceptions = AssertionError.class)
-    void detectsTheSecondFormattedDisk() {
-      assertThat(reinstalled.disk.mayHaveLostRecords).isTrue();
-    }
+    reinstalled.restartOn(new TestDisk());
+    group.runFor(10 * MILLISECOND);
+
+    assertThat(reinstalled.disk.mayHaveLostRecords).isTrue();
+    group.waitUntil("the replica rejoins", reinstalled::isActive, 30 * SECOND);
+    reinstalled.kill();
+    reinstalled.start();
+    group.runFor(10 * MILLISECOND);
+    assertThat(reinstalled.disk.mayHaveLostRecords).isFalse();
+  }
+
+  @Test
+  void votesAfterARestartBeforeItsFirstVote() {
+    TestGroup group = new TestGroup(1, Map.of());
+    group.replicas.subList(0, 4).forEach(TestReplica::start);
+    group.runFor(SECOND);
+    group.replicas.subList(0, 3).forEach(replica -> replica.losePower(0));
+
+    group.replicas.subList(0, 3).forEach(TestReplica::start);
+    group.replicas.subList(4, 7).forEach(TestReplica::start);
+
+    group.commitRequest(10 * SECOND);
+    assertThat(group.replicas).noneMatch(replica -> replica.disk.mayHaveLostRecords);
   }
 
   @Test

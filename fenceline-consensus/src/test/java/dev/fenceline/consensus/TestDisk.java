@@ -5,17 +5,21 @@ import com.google.protobuf.MessageLite;
 import dev.fenceline.protocol.wire.Receipt;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** What outlives a replica's process: its log and its application's last checkpoint. */
 final class TestDisk {
+  private static final AtomicLong DISK_COUNT = new AtomicLong();
+
   final NavigableMap<Long, ByteString> records = new TreeMap<>();
   long nextPosition;
   long durablePosition;
   boolean mayHaveLostRecords;
   Receipt checkpoint = Receipt.getDefaultInstance();
   int syncCount;
+  private long id = DISK_COUNT.incrementAndGet();
 
   static TestDisk createWiped() {
     TestDisk disk = new TestDisk();
@@ -30,6 +34,7 @@ final class TestDisk {
     copy.durablePosition = durablePosition;
     copy.mayHaveLostRecords = mayHaveLostRecords;
     copy.checkpoint = checkpoint;
+    copy.id = id;
     return copy;
   }
 
@@ -60,6 +65,11 @@ final class TestDisk {
       @Override
       public boolean mayHaveLostRecords() {
         return mayHaveLostRecords;
+      }
+
+      @Override
+      public ByteString getId() {
+        return ByteString.copyFromUtf8("%032d".formatted(id));
       }
 
       @Override

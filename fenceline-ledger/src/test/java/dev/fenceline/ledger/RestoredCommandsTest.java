@@ -5,6 +5,7 @@ import static dev.fenceline.protocol.wire.CommandState.COMMAND_PENDING;
 import static dev.fenceline.protocol.wire.CommandState.COMMAND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.delivery.DeliveredBlock;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Command N has the commit timestamp N. The restore keeps command 1 and imports command 2, a
@@ -229,6 +231,26 @@ final class RestoredCommandsTest {
     ledger.setOutage(Outage.newBuilder().setResource(CRANE).setIsDown(true).build());
     applyBlocks(blocks);
     assertThat(readStates().getLast()).isEqualTo(CommandState.COMMAND_REFUSED);
+  }
+
+  /** The journal is current, but equals the old copy of the previous test. */
+  @Test
+  @ExpectedToFail(
+      value = "The restore has discarded the acknowledgements that expose an old copy",
+      withExceptions = AssertionError.class)
+  void executesANewCommandAfterAMissedRestore() throws IOException {
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(
+        List.of(createBlock(createRestoredReceipt(1), createResumption(3), declareReservations())));
+
+    Throwable failure =
+        catchThrowable(
+            () -> applyBlocks(List.of(createBlock(createRestoredReceipt(2), createCommand(4)))));
+
+    if (failure != null && !failure.getMessage().startsWith("COMMANDS_UNCERTAIN")) {
+      throw new IllegalStateException(failure);
+    }
+    assertThat(failure).isNull();
   }
 
   @Test

@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -95,18 +94,10 @@ public final class LateOutcomes {
 
   /** Imports the outcomes in {@code files} that rest on a block which a signed restore has lost. */
   void importFiles(CertificateSource files) throws IOException {
-    importFiles(files, _ -> true);
-  }
-
-  /** Ignores the certificates of other decisions than the selected ones, also invalid ones. */
-  void importFiles(CertificateSource files, Predicate<DecisionKey> isSelected) throws IOException {
     Set<ImportedOutcome> outcomes = new LinkedHashSet<>();
     List<String> invalidFiles = new ArrayList<>();
     files.visitCertificates(
         (fileName, certificate) -> {
-          if (!isSelected.test(parseDecision(certificate))) {
-            return;
-          }
           try {
             Verdict verdict =
                 session.access.verifySavedCertificate(certificate).result().getVerdict();
@@ -132,15 +123,6 @@ public final class LateOutcomes {
       throw new IOException(
           invalidFiles.getFirst()
               + ". The valid ones are imported; save the receipts that it needs, or leave it out");
-    }
-  }
-
-  /** Returns the unverified decision, or the default instance for a malformed certificate. */
-  private static DecisionKey parseDecision(Certificate certificate) {
-    try {
-      return VoteCertificates.parseAnyFormat(certificate).result().getVerdict().getDecision();
-    } catch (IllegalArgumentException _) {
-      return DecisionKey.getDefaultInstance();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.fenceline.admin.restore;
 
 import dev.fenceline.admin.receipt.CertificateSource;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.AcceptedRestore;
@@ -11,11 +12,13 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RecoveryPlan;
 import dev.fenceline.protocol.wire.RecoveryRecord;
+import dev.fenceline.protocol.wire.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,13 +73,15 @@ public final class LateRepairs {
     PartStatus expireOutdatedRepair(PartStatus status) {
       return hasUnreadPlan
               || firstRestartEpochs.getOrDefault(status.missing().getRepair(), 0L) != restartEpoch
-          ? status.expireRepair()
+          ? status.skipRepair(PartStatus.State.OUTDATED, "")
           : status;
     }
   }
 
   private final RecoverySession session;
   private final Map<Integer, PlannedParts> partsByGroup = new TreeMap<>();
+
+  private final Set<DecisionKey> savedCompensations = new HashSet<>();
 
   private LateRepairs(RecoverySession session) {
     this.session = session;
@@ -95,7 +100,7 @@ public final class LateRepairs {
     repairs.readPlans(clusterRoot, isSelected);
 
     repairs.readEffects(files);
-    repairs.importCompensations(files);
+    repairs.readCompensations(files);
     List<PartStatus> statuses = new ArrayList<>();
     for (Map.Entry<Integer, PlannedParts> planned : repairs.partsByGroup.entrySet()) {
       statuses.addAll(repairs.repairGroup(planned.getKey(), planned.getValue()));
@@ -166,28 +171,29 @@ public final class LateRepairs {
                                 : missing)));
   }
 
-  /**
-   * The history that supplies a part may be the only source of its compensation. If the home
-   * refuses that, the part is not repaired either.
-   */
-  private void importCompensations(CertificateSource files) throws IOException {
-    Set<DecisionKey> compensations =
-        partsByGroup.values().stream()
-            .flatMap(planned -> planned.parts.keySet().stream())
-            .map(Restores::getCompensation)
-            .collect(Collectors.toSet());
-    var late = new LateOutcomes(session);
-    late.importFiles(files, compensations::contains);
-    for (LateOutcomes.Refusal refusal : late.listRefusals()) {
-      if (refusal.dropped().getOutcome().getKind() == OutcomeKind.COMMITTED) {
-        DecisionKey original =
-            refusal.dropped().getDecision().toBuilder().clearIsCompensation().build();
-        for (PlannedParts planned : partsByGroup.values()) {
-          planned.parts.computeIfPresent(
-              original, (_, missing) -> missing.toBuilder().clearPart().build());
-        }
-      }
-    }
+  /** The history that supplies a part may be the only source of its compensation. */
+  private void readCompensations(CertificateSource files) throws IOException {
+    files.visitCertificates(
+        (fileName, certificate) -> {
+          Verdict verdict;
+          try {
+            verdict = VoteCertificates.parseAnyFormat(certificate).result().getVerdict();
+          } catch (IllegalArgumentException exception) {
+            throw new IOException(fileName + " has a malformed certificate", exception);
+          }
+          if (verdict.getDecision().getIsCompensation()
+              && verdict.getOutcome().getKind() == OutcomeKind.COMMITTED) {
+            savedCompensations.add(verdict.getDecision());
+          }
+        });
+  }
+
+  private PartStatus skipCompensatedPart(PartStatus status) {
+    return savedCompensations.contains(Restores.getCompensation(status.missing().getDecision()))
+        ? status.skipRepair(
+            PartStatus.State.COMPENSATED,
+            "; only a file has it, so pass that to `fenceline group accept-restore`")
+        : status;
   }
 
   private static MissingPart addEffects(MissingPart missing, int group, SuppliedBranch supplied) {
@@ -221,6 +227,7 @@ public final class LateRepairs {
     Repairs repairs = new Repairs(session, head);
     return repairs.commitPlannedRepairs(
         repairs.readStatuses(listRepairCandidates(group, planned)).stream()
+            .map(this::skipCompensatedPart)
             .map(planned::expireOutdatedRepair)
             .toList());
   }

@@ -7,7 +7,8 @@ import dev.fenceline.protocol.wire.MissingPart;
 /**
  * What has become of one part that a restore has lost.
  *
- * @param detail the group's refusal if {@code state} is {@code INFEASIBLE}, and otherwise empty
+ * @param detail the group's refusal if {@code state} is {@code INFEASIBLE}, and otherwise a remedy
+ *     or empty
  */
 public record PartStatus(int group, MissingPart missing, State state, String detail) {
   /** In every state but {@code REPAIRED} and {@code MOVED}, the part's effects are absent. */
@@ -49,9 +50,9 @@ public record PartStatus(int group, MissingPart missing, State state, String det
   }
 
   /** Returns this status for a repair that must not commit any more. */
-  PartStatus expireRepair() {
+  PartStatus skipRepair(State reason, String newDetail) {
     return state == State.PLANNED || isRepairPending()
-        ? new PartStatus(group, missing, State.OUTDATED, "")
+        ? new PartStatus(group, missing, reason, newDetail)
         : this;
   }
 

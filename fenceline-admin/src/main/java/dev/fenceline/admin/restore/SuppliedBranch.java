@@ -3,7 +3,6 @@ package dev.fenceline.admin.restore;
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ShardMap;
-import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -17,30 +16,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The effects that a history has for a branch, as one encoded part for each group. */
 record SuppliedBranch(Candidate branch, Map<ByteString, ByteString> partsByDigest) {
   /** Returns nothing unless {@code effects} hash to {@code branchId}, under any routing so far. */
   static Optional<SuppliedBranch> splitEffects(
       ClusterConfig config, DecisionKey decision, ByteString branchId, List<Effect> effects) {
-    ShardMap shardMap = config.getShardMap();
-    // A target serves its zone before the move ends, and a restore can then cancel that move.
-    return Stream.concat(
-            Stream.of(shardMap.truncateTo(0)),
-            shardMap.moves().stream().map(move -> completeMove(shardMap, move)))
+    return config.getShardMap().listRoutings().stream()
         .map(routing -> splitEffects(routing, decision, branchId, effects))
         .flatMap(Optional::stream)
         .findFirst();
-  }
-
-  private static ShardMap completeMove(ShardMap shardMap, ZoneMove move) {
-    return new ShardMap(
-        shardMap.terminals(),
-        Stream.concat(
-                shardMap.moves().stream().filter(earlier -> earlier.id() < move.id()),
-                Stream.of(move.withState(ZoneMove.State.COMPLETED)))
-            .toList());
   }
 
   private static Optional<SuppliedBranch> splitEffects(

@@ -170,9 +170,8 @@ final class GroupRestart {
         ? cause
         : cause
             + ". Its state cannot be rewound, so the group restarts empty. The acceptance rebuilds it"
-            + " from the external service's record, and from this backup's results if you pass it to"
-            + " `accept-restore --backup`. If both are pruned, leases, balances and outcomes are"
-            + " lost. Prefer a backup from after that restore, or one with a checkpoint at or below"
+            + " from the external service's record, and from this backup if you pass it to"
+            + " `accept-restore --backup`. Prefer a backup from after that restore, or one with a checkpoint at or below"
             + " that sequence";
   }
 

@@ -183,8 +183,12 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
       @Values(ints = {0, 1, 40}) int queuedCount,
       @Values(booleans = {false, true}) boolean isInterrupted)
       throws IOException {
+    commitInOtherZone(Planner.createLease(0, 20));
+    Effect release = new Effect.ReleaseLease(ZONE + "/berth", 20, "vessel");
     planner.startDecision(
-        2, true, List.of(List.of(createLine(2), createLine(0), Planner.createLease(0, 10))));
+        2,
+        true,
+        List.of(List.of(createLine(2), createLine(0), Planner.createLease(0, 10), release)));
     planner.deliverMessages(message -> !message.request().hasCertifiedResults());
     List<Planner.Message> delayed = List.copyOf(planner.messages);
     planner.messages.clear();

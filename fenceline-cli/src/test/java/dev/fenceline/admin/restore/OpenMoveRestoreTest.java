@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores group 2 while group 1 already serves the zone of a move that is still open. */
 class OpenMoveRestoreTest extends MovedZoneTestBase {
@@ -71,8 +74,17 @@ class OpenMoveRestoreTest extends MovedZoneTestBase {
     assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.COMPENSATED);
   }
 
-  @Test
-  void findsTheBranchOfACommitInTheTargetsZone() {
+  /** A restore of both groups loses the activation, and cancels the move. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheBranchOfACommitInTheTargetsZone(boolean isCancelled) throws IOException {
+    if (isCancelled) {
+      restoreGroup(0, 1);
+      restoreGroup(1, 1);
+      resumeGroups(List.of());
+      assertThat(cluster.getLog().listZoneMoves().getFirst().state())
+          .isEqualTo(ZoneMove.State.CANCELLED);
+    }
     Effect line = createLine(0);
     Candidate branch =
         Candidate.newBuilder()

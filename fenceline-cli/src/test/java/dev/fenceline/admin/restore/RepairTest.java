@@ -23,10 +23,12 @@ import dev.fenceline.testkit.history.HistoryWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -288,6 +290,26 @@ class RepairTest extends RecoveryTestBase {
     }
     assertThat(readOutcome(planner.commitEffects(0, false, createLease(0, 0))).getKind())
         .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  /** Every source equals that in {@link #revivesNoBookingWhoseCompensationNoSourceHas}. */
+  @Test
+  @ExpectedToFail(
+      value = "The second restore may have lost a compensation",
+      withExceptions = AssertionError.class)
+  void repairsAPartThatIsStillMissingAtASecondRestore() throws IOException {
+    Planner.Run run = requireCommit(planner.commitEffects(0, false, createLease(0, 0)));
+    loseGroups(0);
+    boolean hasResumed = cluster.acceptRestores(directory, saveCertificates(run)).hasResumed();
+    restoreGroup(0, getSequence(0));
+    acceptOrThrow(Set.of());
+
+    List<PartStatus.State> states = repairParts(saveHistory(run));
+
+    if (!hasResumed || states.size() != 1) {
+      throw new IllegalStateException("no plan names the part: states=" + states);
+    }
+    assertThat(states).containsExactly(PartStatus.State.REPAIRED);
   }
 
   /** Only the history has the compensation, and a plan may already be signed when it turns up. */

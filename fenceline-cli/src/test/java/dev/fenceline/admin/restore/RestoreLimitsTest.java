@@ -6,6 +6,7 @@ import dev.fenceline.protocol.certificate.InvalidCertificateException;
 import dev.fenceline.protocol.evidence.Fork;
 import dev.fenceline.protocol.evidence.ForkDetector;
 import dev.fenceline.protocol.restore.Restores;
+import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommitProof;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.LogRecord;
@@ -201,6 +202,23 @@ class RestoreLimitsTest extends RecoveryTestBase {
     loseGroups(0);
     cluster.isLedgerRemoved = true;
     return run;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The survivors and every source equal those of a run in which the block has committed",
+      withExceptions = AssertionError.class)
+  void keepsNoPreparedBlockWhoseReplacementNoSourceHas() throws IOException {
+    requireCommit(planner.commitEffects(0, false, Planner.createLine(0)));
+    EngineGroup deposedLeader = cluster.dropPreparedBlock(0);
+    requireCommit(planner.commitEffects(0, false, Planner.createLine(0)));
+    BlockResults replacement = cluster.groups.get(0).blocks.get(1);
+    cluster.restoreGroup(deposedLeader, 2);
+
+    acceptOrThrow(Set.of());
+
+    assertThat(cluster.groups.get(0).blocks.get(1)).isEqualTo(replacement);
   }
 
   @Test

@@ -73,7 +73,7 @@ final class LaunchedIdSearch {
   Optional<BranchId> findLaunchedId(
       DecisionId winner, BranchId winnerId, List<Effect> effects, ShardMap shardMap) {
     List<List<Integer>> routings =
-        shardMap.listVersions().reversed().stream()
+        shardMap.listRoutings().reversed().stream()
             .map(map -> effects.stream().map(effect -> map.getGroup(effect.resource())).toList())
             .distinct()
             .toList();

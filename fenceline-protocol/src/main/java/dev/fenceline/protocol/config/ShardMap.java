@@ -56,6 +56,23 @@ public record ShardMap(Map<String, Terminal> terminals, List<ZoneMove> moves) {
     return IntStream.rangeClosed(0, last.getVersion()).mapToObj(last::truncateTo).toList();
   }
 
+  /**
+   * Lists each map under which a branch can have committed, oldest first. A target serves its zone
+   * before the move ends, and a restore can then cancel that move.
+   */
+  public List<ShardMap> listRoutings() {
+    List<ShardMap> routings = new ArrayList<>(List.of(truncateTo(0)));
+    List<ZoneMove> completed = new ArrayList<>();
+    for (ZoneMove move : moves) {
+      completed.add(move.withState(ZoneMove.State.COMPLETED));
+      routings.add(new ShardMap(terminals, List.copyOf(completed)));
+      if (!isCompleted(move)) {
+        completed.remove(completed.size() - 1);
+      }
+    }
+    return List.copyOf(routings);
+  }
+
   public @Nullable ZoneMove findOpenMove() {
     return !moves.isEmpty() && moves.get(moves.size() - 1).state() == ZoneMove.State.OPEN
         ? moves.get(moves.size() - 1)

@@ -26,7 +26,9 @@ public interface Keyring {
     CONNECTION,
     EPOCH_REPORT,
     /** The message is the public key of a {@link KeyAgreement}. */
-    AGREEMENT_KEY;
+    AGREEMENT_KEY,
+    /** The message is that of a prepare vote at sequence 0, for the id of a log without votes. */
+    LOG_ID;
 
     public String getTag() {
       return "fenceline/1/" + name().toLowerCase(Locale.ROOT);

@@ -60,7 +60,7 @@ final class CallChecker {
 
   CallChecker(ClusterConfig config, HistoryIndex index, CheckReport report, int signatureInterval) {
     this.config = config;
-    this.shardMaps = config.getShardMap().listVersions();
+    this.shardMaps = config.getShardMap().listRoutings();
     this.index = index;
     this.report = report;
     this.signatureInterval = signatureInterval;

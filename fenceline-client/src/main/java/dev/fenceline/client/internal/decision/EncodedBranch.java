@@ -204,7 +204,7 @@ final class EncodedBranch {
       return false;
     }
     List<Effect> effects = List.copyOf(getEffects());
-    for (ShardMap version : shardMap.listVersions()) {
+    for (ShardMap version : shardMap.listRoutings()) {
       try {
         if (splitEffects(decision, effects, version).id.equals(branchId)) {
           return true;

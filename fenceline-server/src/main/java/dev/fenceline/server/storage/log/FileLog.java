@@ -3,6 +3,7 @@ package dev.fenceline.server.storage.log;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fenceline.consensus.WriteAheadLog;
+import dev.fenceline.protocol.crypto.Digests;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.server.storage.DataDirectory;
 import dev.fenceline.server.storage.StorageException;
@@ -136,6 +137,13 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   @Override
   public boolean mayHaveLostRecords() {
     return segments.getManifest().mayHaveLostRecords();
+  }
+
+  /** The salt itself must stay secret. */
+  @Override
+  public ByteString getId() {
+    return Digests.computeDigest(
+        Digests.Domain.BLOCK, ByteString.copyFromUtf8("log " + segments.getManifest().salt()));
   }
 
   @Override

@@ -154,6 +154,12 @@ public final class SimulatedLog implements WriteAheadLog {
     return mayHaveLostRecords;
   }
 
+  /** No simulated fault formats a disk again. */
+  @Override
+  public ByteString getId() {
+    return ByteString.EMPTY;
+  }
+
   @Override
   public void setMayHaveLostRecords(boolean value) {
     mayHaveLostRecords = value;
