@@ -112,7 +112,7 @@ final class SafetyChecker {
             .isGreaterThanOrEqualTo(history.highestCommitVote);
       }
       case SUSPECT -> checkEpoch(index, history, domain, buffer.getLong(4));
-      case BATCH, RESTORE, MEMBERSHIP, CONNECTION, AGREEMENT_KEY -> {}
+      case BATCH, RESTORE, MEMBERSHIP, CONNECTION, AGREEMENT_KEY, LOG_ID -> {}
     }
   }
 
