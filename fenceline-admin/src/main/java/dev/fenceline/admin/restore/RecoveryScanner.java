@@ -265,7 +265,10 @@ final class RecoveryScanner {
           && !chain.containsPart(commit.getDecision(), timestamp)) {
         sources.report.addEffects(status.getSource(), source, commit);
         getDecision(commit.getDecision()).addAppliedCommit(commit);
-        getDecision(commit.getDecision()).moveNames.add(commit);
+        // No group serves the copy of a cancelled move.
+        if (session.getLog().findZoneSeal(status.getMoveId()) != null) {
+          getDecision(commit.getDecision()).moveNames.add(commit);
+        }
       }
     }
   }

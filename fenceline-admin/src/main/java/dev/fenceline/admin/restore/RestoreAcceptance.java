@@ -250,6 +250,7 @@ public final class RestoreAcceptance {
     for (CertifiedChain chain : sources.chains.values()) {
       chain.reinstateBlocks(zones);
     }
+    zones.reinstateExportedPages();
     zones.activateTargets();
     zones.copyLostCommitNames();
     RecoveryScan scan = new RecoveryScanner(sources).scanSources();

@@ -171,6 +171,21 @@ final class ZoneRecovery {
         && new ZonePages(sources, move).readCopy(move.target()).getIsUnsettled();
   }
 
+  /** Gives each suspended source the pages in its record, for a later restore of the target. */
+  void reinstateExportedPages() throws IOException {
+    for (ZoneMove move : listCompletedMoves()) {
+      CertifiedChain chain = chains.get(move.source());
+      ZoneSeal seal = Objects.requireNonNull(session.getLog().findZoneSeal(move.id()));
+      if (chain != null
+          && chain.records.hasRecord()
+          && chain.head.answer().getProgress().getKeptTimestamp() < seal.getTimestamp()) {
+        ZonePages pages = new ZonePages(sources, move);
+        pages.visitExportedPages(
+            pages.readCopy(move.source()).getPageCount(), createTransfer(move)::reinstatePage);
+      }
+    }
+  }
+
   /** Gives each target the names that a later restore of a move's source needs. */
   void copyLostCommitNames() throws IOException {
     for (ZoneMove move : listCompletedMoves()) {

@@ -70,6 +70,11 @@ public final class ZoneTransfer {
     return runStep(move.target(), createStep().setImportPage(page));
   }
 
+  /** Gives a suspended source a page that it had exported. */
+  public void reinstatePage(ZonePage page) throws IOException {
+    runStep(move.source(), createStep().setImportPage(page));
+  }
+
   /** Has the source append each later change to the pages, unless it already does. */
   ZoneMoveStatus startExport() throws IOException {
     return runStep(move.source(), createStep().setExportPageIndex(0));

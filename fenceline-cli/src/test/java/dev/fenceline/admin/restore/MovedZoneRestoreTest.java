@@ -9,6 +9,7 @@ import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Applied;
@@ -19,6 +20,7 @@ import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.RestoreRequest;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,6 +177,46 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
           .hasSize(2)
           .isEqualTo(Reversal.createReversal(0, original).steps().subList(0, 2));
     }
+  }
+
+  @Test
+  void takesNoMovedEffectFromACancelledMove() throws IOException {
+    Planner.Run run =
+        commitInOtherZone(
+            createLine(0), new Effect.PostLedgerLine(otherZone + "/account", 1, 0, ""));
+    moveZone(0, 1);
+    access.isStepLost = ZoneMoveRequest::hasSealDigest;
+    ZoneMove cancelled =
+        mover.startMove(ZoneMoveStart.newBuilder().setSelector(otherZone).setTarget(1).build());
+    assertThatIOException().isThrownBy(() -> mover.finishMove(cancelled)).withMessage("timeout");
+    mover.cancelMove(cancelled);
+    restoreGroup(0, 1);
+
+    resumeGroups(List.of());
+
+    Answer answer =
+        cluster.groups.get(0).readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()));
+    assertThat(
+            PartCodec.decodePart(
+                answer.getAppliedEffects().getMovedEffects().getPart().toByteArray()))
+        .containsExactly(createLine(0));
+  }
+
+  @Test
+  void compensatesAPartThatHasMovedIntoAGroupWithAMissingOne() throws IOException {
+    Planner.Run run = requireCommit(planner.commitEffects(2, false, createLine(0), createLine(1)));
+    restoreGroup(1, 1);
+    resumeGroups(List.of());
+    moveZone(0, 1);
+    Effect reversal =
+        new Effect.PostLedgerLine(ZONE + "/account", -1, Effect.PostLedgerLine.NO_MINIMUM, "");
+    planner.routing = access.getConfig();
+
+    planner.startAttempt(
+        Restores.getCompensation(run.getDecision()), false, List.of(List.of(reversal)));
+    planner.deliverMessages(_ -> true);
+
+    assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isZero();
   }
 
   /** The backup has a reservation in the zone, and commits that wait behind it. */

@@ -9,6 +9,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.certificate.VoteCertificates;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
@@ -72,8 +73,12 @@ final class Planner {
   /** How far the date of a new decision is in the past. */
   long decisionAgeSeconds;
 
+  /** Maps the effects of later attempts to groups. */
+  ClusterConfig routing;
+
   Planner(EngineCluster cluster) {
     this.cluster = cluster;
+    routing = cluster.config;
   }
 
   static Effect createLine(int group) {
@@ -134,7 +139,7 @@ final class Planner {
       for (EngineGroup group : cluster.groups) {
         List<Effect> effects =
             branch.stream()
-                .filter(effect -> cluster.config.getGroup(effect.resource()) == group.group)
+                .filter(effect -> routing.getGroup(effect.resource()) == group.group)
                 .toList();
         if (!effects.isEmpty()) {
           byte[] part = PartCodec.encodePart(effects);

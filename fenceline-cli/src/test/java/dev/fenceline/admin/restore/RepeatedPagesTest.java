@@ -9,8 +9,11 @@ import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.restore.Rebase;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.Receipt;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,6 +21,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepeatedPagesTest extends MovedZoneTestBase {
   RepeatedPagesTest() {
     super(ProtocolVersion.LATEST);
+  }
+
+  @Test
+  void importsAZoneFromASourceThatWasRestoredFromItsRecord() throws IOException {
+    planner.commitEffects(0, false, Planner.createLine(0));
+    List.of(1, 2).forEach(cluster::appendBlock);
+    moveZone(0, 1);
+    cluster.recordBlocks(0);
+    restoreGroup(0, 1);
+    resumeGroups(List.of());
+    cluster.isLedgerRemoved = true;
+    restoreGroup(1, 1);
+
+    acceptOrThrow(Set.of("1:external-service"));
+
+    assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isOne();
   }
 
   /** A consumer that has started from a state copy has a later position, but has seen no page. */

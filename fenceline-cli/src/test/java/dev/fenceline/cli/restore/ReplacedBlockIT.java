@@ -98,7 +98,7 @@ class ReplacedBlockIT {
       commitLine("new", 1_000);
       waitForBalance(1_101);
       assertThat(runCommand("audit").getOutput()).contains("No conflict");
-      Path oldHost = assertStopsOldDirectoryOnAnotherHost(replicas.getLast(), originalFile);
+      Path oldHost = assertArchivesOldDirectoryOnAnotherHost(replicas.getLast(), originalFile);
       cluster.kill(replicas);
       assertRefusesAcceptedEpoch(oldHost, backup, log.committed().getSequence());
     }
@@ -115,7 +115,7 @@ class ReplacedBlockIT {
   }
 
   /** Returns the directory of a host that only another process can tell of the restore. */
-  private Path assertStopsOldDirectoryOnAnotherHost(Principal replica, String originalFile)
+  private Path assertArchivesOldDirectoryOnAnotherHost(Principal replica, String originalFile)
       throws Exception {
     cluster.kill(List.of(replica));
     Path host = Files.createDirectory(root.resolve("old-host"));
@@ -125,9 +125,12 @@ class ReplacedBlockIT {
     Files.createDirectory(directory.getDataRoot());
     Files.move(getOldDirectory(replica), directory.getDataDirectory(replica));
     try (LocalCluster oldHost = new LocalCluster(directory)) {
-      assertThatThrownBy(() -> oldHost.start(List.of(replica)))
-          .hasMessageContaining("is from before the group's restore");
+      oldHost.start(List.of(replica));
     }
+    assertThat(DurableFiles.listFiles(directory.getDataDirectory(replica)))
+        .filteredOn(file -> file.getFileName().toString().startsWith("before-"))
+        .singleElement()
+        .satisfies(archive -> assertThat(archive.resolve("log")).isNotEmptyDirectory());
     return host;
   }
 

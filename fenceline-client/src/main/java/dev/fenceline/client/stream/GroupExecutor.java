@@ -48,7 +48,8 @@ final class GroupExecutor {
   private static final long STALL_TIMEOUT_MS = 5_000;
 
   /** Acknowledged blocks are delivered again, since the group's cursors decide what runs. */
-  private static final StreamMode MODE = new StreamMode(true, Long.MAX_VALUE, Long.MAX_VALUE);
+  private static final StreamMode MODE =
+      new StreamMode(true, Long.MAX_VALUE, Long.MAX_VALUE, /* needsEveryEffect= */ false);
 
   final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Environment environment;

@@ -69,7 +69,9 @@ final class GroupSubscription implements Subscription, StreamListener {
     this.scheduler = environment.scheduler();
     this.streams = streams;
     this.mode = mode;
-    this.repeatFilter = new RepeatFilter(environment.membership(), environment.keyring(), position);
+    this.repeatFilter =
+        new RepeatFilter(
+            environment.membership(), environment.keyring(), position, mode.needsEveryEffect());
     this.stalls = new StallDetector(environment, position.getGroup());
     this.executor = executor;
     this.position = position;

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class RepeatFilter {
   private final Membership membership;
   private final Keyring keyring;
+  private final boolean needsEveryEffect;
 
   /** The position after the blocks so far. It stays in the lost history during a rebase. */
   private Position position;
 
   private @Nullable Rebase rebase;
 
-  RepeatFilter(Membership membership, Keyring keyring, Position position) {
+  RepeatFilter(
+      Membership membership, Keyring keyring, Position position, boolean needsEveryEffect) {
+    this.needsEveryEffect = needsEveryEffect;
     this.membership = membership;
     this.keyring = keyring;
     this.position = position;
@@ -73,7 +76,7 @@ final class RepeatFilter {
 
   private VerifiedBlock markBlock(StreamBlock block) {
     Receipt receipt = block.receipt();
-    if (receipt.getIsSuspended()) {
+    if (needsEveryEffect && receipt.getIsSuspended()) {
       checkImportedState(block);
     }
     try {

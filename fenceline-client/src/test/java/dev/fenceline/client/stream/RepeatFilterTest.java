@@ -24,21 +24,26 @@ class RepeatFilterTest {
 
   @Test
   void skipsAnImportedStateThatTheConsumerHas() {
-    assertThat(markStatePage(5).get(0).getPosition().getSequence()).isEqualTo(5);
+    assertThat(markStatePage(5, true).get(0).getPosition().getSequence()).isEqualTo(5);
+  }
+
+  @Test
+  void passesAnImportedStateForAnExecutor() {
+    assertThat(markStatePage(0, false)).hasSize(1);
   }
 
   /** Position 0 is in no lost history. */
   @ParameterizedTest
   @ValueSource(longs = {0, 4})
   void endsASubscriptionThatLacksEffectsOfAnImportedState(long sequence) {
-    assertThatThrownBy(() -> markStatePage(sequence))
+    assertThatThrownBy(() -> markStatePage(sequence, true))
         .isInstanceOfSatisfying(
             DeliveryException.class,
             failure ->
                 assertThat(failure.getCode()).isEqualTo(DeliveryException.Code.POSITION_PRUNED));
   }
 
-  private static List<VerifiedBlock> markStatePage(long sequence) {
+  private static List<VerifiedBlock> markStatePage(long sequence, boolean needsEveryEffect) {
     var config =
         new ClusterConfig(
             ByteString.copyFromUtf8("0123456789abcdef"), "", 1, Map.of(), Map.of(), Map.of());
@@ -46,7 +51,8 @@ class RepeatFilterTest {
         new RepeatFilter(
             new Membership(config),
             new DigestKeyring(Principal.ofConsumer(0)),
-            new Position(0, sequence, 1, ""));
+            new Position(0, sequence, 1, ""),
+            needsEveryEffect);
     if (sequence > 0) {
       filter.startRebase();
     }

@@ -6,6 +6,7 @@ import dev.fenceline.engine.resource.ResolvedEffect;
 import dev.fenceline.engine.resource.ResolvedPart;
 import dev.fenceline.engine.state.DecisionIds;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.DecisionKey;
@@ -13,6 +14,8 @@ import dev.fenceline.protocol.wire.DecisionRow;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.ReasonCode;
+import dev.fenceline.protocol.wire.ZoneSeal;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +59,7 @@ public final class MissingParts {
     DecisionKey original = compensation.toBuilder().setIsCompensation(false).build();
     if (state.rules.followsRecoveryPlans()
         && isPartMissing(state, original)
-        && !reversesOnlyMovedEffects(getRow(state, original), part)) {
+        && !reversesOnlyMovedEffects(state, getRow(state, original), part)) {
       Repair repair = findRepair(state, original);
       if (repair == null || repair.outcome() != OutcomeKind.COMMITTED) {
         throw new RefusalException(
@@ -65,18 +68,36 @@ public final class MissingParts {
     }
   }
 
-  /** A zone that has returned still has the effects that its move had copied. */
-  private static boolean reversesOnlyMovedEffects(DecisionRow original, ResolvedPart part) {
+  /**
+   * A zone that has returned still has the effects that its move had copied, and one that has
+   * arrived since the commit has those of another group's part.
+   */
+  private static boolean reversesOnlyMovedEffects(
+      GroupState state, DecisionRow original, ResolvedPart part) {
     ByteString moved = original.getMovedEffects().getPart();
-    return !moved.isEmpty()
-        && PartCodec.decodePart(moved.toByteArray()).stream()
-            .map(Effect::resource)
-            .collect(Collectors.toSet())
-            .containsAll(
-                part.effects.stream()
-                    .filter(ResolvedEffect::isWrite)
-                    .map(effect -> effect.resource.getName())
-                    .toList());
+    Set<String> movedResources =
+        moved.isEmpty()
+            ? Set.of()
+            : PartCodec.decodePart(moved.toByteArray()).stream()
+                .map(Effect::resource)
+                .collect(Collectors.toSet());
+    long timestamp = original.getMissingCommitTimestamp();
+    return timestamp != 0
+        && part.effects.stream()
+            .filter(ResolvedEffect::isWrite)
+            .map(effect -> effect.resource.getName())
+            .allMatch(
+                name -> movedResources.contains(name) || wasInOtherGroup(state, name, timestamp));
+  }
+
+  private static boolean wasInOtherGroup(GroupState state, String resource, long timestamp) {
+    for (ZoneMove move : state.ownership.getShardMap().listMoves(resource)) {
+      ZoneSeal seal = state.ownership.findSeal(move);
+      if (seal != null && seal.getTimestamp() >= timestamp) {
+        return move.source() != state.group;
+      }
+    }
+    return false;
   }
 
   private static boolean isPartMissing(GroupState state, DecisionKey decision) {

@@ -63,6 +63,13 @@ public final class PartRepairs {
     state.clock.observeTimestamp(missing.getOutcome().getCommitTimestamp());
     RowKey decisionId = DecisionIds.createDecisionId(missing.getDecision());
     DecisionRow row = state.decisions.getRow(decisionId);
+    if (state.rules.repairsMovedParts() && !state.decisions.isPruned(missing.getDecision())) {
+      row =
+          row.toBuilder()
+              .setMissingCommitTimestamp(missing.getOutcome().getCommitTimestamp())
+              .build();
+      state.decisions.putRow(decisionId, row.toByteArray());
+    }
     boolean isMoved = missing.getMovedSelectorsCount() > 0;
     if (isMoved && !state.decisions.isPruned(missing.getDecision())) {
       DecisionRow.Builder moved = row.toBuilder().setIsPartMoved(true).clearMovedEffects();

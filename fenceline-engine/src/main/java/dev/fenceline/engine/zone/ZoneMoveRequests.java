@@ -118,6 +118,19 @@ public final class ZoneMoveRequests {
     switch (request.getStepCase()) {
       case INSPECT -> {}
       case EXPORT_PAGE_INDEX -> exportPage(move, request.getExportPageIndex(), status);
+      case IMPORT_PAGE -> {
+        checkStep(
+            move,
+            state.rules.repairsMovedParts()
+                && state.restores.isSuspended()
+                && move.state() == ZoneMove.State.COMPLETED);
+        ZonePage page = request.getImportPage();
+        ZoneMoveRowOrBuilder row = state.zoneMoves.getRow(move);
+        if (page.getIndex() == row.getPageCount() && !row.getArePagesDeleted()) {
+          state.zoneMoves.appendPage(move, page.getRecords());
+          status.setExportedPage(page);
+        }
+      }
       case FREEZE -> {
         ZoneFreeze freeze = request.getFreeze();
         if (isOpen && freeze.getIndex() == state.zoneMoves.getRow(move).getFreezeCount()) {
