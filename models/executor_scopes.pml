@@ -8,8 +8,8 @@
  * skipped once its crane's member has declared a scope.
  *
  * Broken variants: CHANGE_BESIDE_STANDBY, CHANGE_AT_TAKEOVER, COPY_ONLY_FOR_SENDER,
- * RECORD_WAITING_SUBSCRIBER, FORGET_UNNAMED_CLAIMS, MERGE_AT_HIGHEST_CURSOR, MERGE_WITHOUT_NAMES,
- * REUSE_CLAIMANT, EPOCH_PER_STATE, FORGET_PENDING.
+ * RECORD_WAITING_SUBSCRIBER, CLAIM_WITHOUT_NAME, MERGE_AT_HIGHEST_CURSOR, REUSE_CLAIMANT,
+ * EPOCH_PER_STATE, FORGET_PENDING.
  */
 
 #define COMMIT_COUNT 3
@@ -26,7 +26,7 @@ byte head, crane_of[COMMIT_COUNT + 1], claimant_of[COMMIT_COUNT + 1];
 bool is_skipped[COMMIT_COUNT + 1];
 
 /* The group. Under ALL, it has only state 0. */
-byte scope = NONE, declared[2], change_count, unnamed_cursor, named_cursor;
+byte scope = NONE, declared[2], change_count;
 bool exists[2], is_active[2];
 byte cursor[2], epoch[2], claimant[2];
 
@@ -65,12 +65,6 @@ inline replace_states(i, new_scope) {
 #else
   first_cursor = LOWEST_CURSOR;
 #endif
-#ifndef MERGE_WITHOUT_NAMES
-  named_cursor = MAX(named_cursor, MAX(cursor[0], cursor[1]));
-#endif
-#ifndef FORGET_UNNAMED_CLAIMS
-  if :: scope == ALL -> unnamed_cursor = cursor[0] :: else fi;
-#endif
   change_count++; scope = new_scope; declared[i] = new_scope;
   for (k : 0 .. 1) { exists[k] = false; is_active[k] = false; cursor[k] = 0; claimant[k] = 0 }
   slot = STATE(i); create_state(slot);
@@ -82,7 +76,7 @@ inline replace_states(i, new_scope) {
 inline admit_instance(i, new_scope) {
   if
   :: scope == NONE || scope == new_scope ->
-     first_cursor = MAX(PASSED_CURSOR, unnamed_cursor);
+     first_cursor = PASSED_CURSOR;
      scope = new_scope; declared[i] = new_scope;
      slot = STATE(i);
      if :: !exists[slot] -> create_state(slot) :: else fi
@@ -110,10 +104,13 @@ inline claim_command(s) {
   cursor[s]++; k = cursor[s];
   if
   :: scope == FILTERED && crane_of[k] != s
-  :: (scope == ALL && k <= named_cursor || scope == FILTERED && crane_of[k] == s) &&
-     claimant_of[k] != 0 && claimant_of[k] != claimant[s]
+  :: (scope == ALL || crane_of[k] == s) && claimant_of[k] != 0 && claimant_of[k] != claimant[s]
   :: else ->
-     if :: scope == FILTERED || k <= named_cursor -> claimant_of[k] = claimant[s] :: else fi;
+#ifdef CLAIM_WITHOUT_NAME
+     if :: scope == FILTERED -> claimant_of[k] = claimant[s] :: else fi;
+#else
+     claimant_of[k] = claimant[s];
+#endif
      start_command(k);
      assert(epoch[s] >= last_token[crane_of[k]]);
      last_token[crane_of[k]] = epoch[s]

@@ -39,6 +39,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Who may run the commands of group 0, and who answers for them. Consumer 0 is its shard. */
 final class SharedConsumerTest {
   private static final String CRANE = "T01/z0/crane";
+  private static final String QUEUED_CRANE = "T01/z1/crane";
   private static final int SHARD = 0;
 
   /** The group lists no report, so the simulated service answers. */
@@ -112,7 +113,7 @@ final class SharedConsumerTest {
     assertWaitsFor(2, 3, createUnfiltered(3));
     revokeConsumer(2);
 
-    assertThat(takeOver(3, createUnfiltered(3)).getNamedCursor()).isEqualTo(claimedCursor);
+    assertThat(takeOver(3, createUnfiltered(3)).getReplacedCursor()).isEqualTo(claimedCursor);
     assertThat(claimCommand(3, createUnfiltered(3), claimed).getDeniedCursorsCount()).isOne();
   }
 
@@ -258,39 +259,68 @@ final class SharedConsumerTest {
   /** The successor was a member all along, so no join follows the finished cursor. */
   @Test
   void keepsACommandPendingThatWasQueuedBeyondTheRetention() {
+    DecisionKey queued = queueCommandBeyondRetention(1, () -> takeOver(1, createUnfiltered(1)));
+    var query = Query.newBuilder().setAppliedEffects(queued).setAppliedResource(QUEUED_CRANE);
+    Answer answer = getGroup().readAnswer(query);
+    assertThat(answer.getAppliedEffects().getCommandReportsList())
+        .as("%s", answer)
+        .extracting(CommandReport::getState)
+        .containsExactly(CommandState.COMMAND_PENDING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A command with a pruned commit timestamp can have no name",
+      withExceptions = IllegalStateException.class)
+  void grantsOneClaimOfACommandThatWasQueuedBeyondTheRetention() {
+    DecisionKey queued =
+        queueCommandBeyondRetention(
+            2,
+            () -> {
+              addApplications(2);
+              takeOver(1, createFiltered(1));
+              takeOver(2, createFiltered(2));
+            });
+    Query.Builder query =
+        Query.newBuilder().setAppliedEffects(queued).setAppliedResource(QUEUED_CRANE);
+    CommandReport command = getGroup().readAnswer(query).getAppliedEffects().getCommandReports(0);
+    claimCommand(1, createFiltered(1), command);
+
+    FailoverState second = claimCommand(2, createFiltered(2), command);
+
+    // A failure of the setup is an AssertionError, which is not expected.
+    if (second.getDeniedCursorsCount() + second.getReturnedCursorsCount() == 0) {
+      throw new IllegalStateException("both executors have the claim");
+    }
+  }
+
+  private DecisionKey queueCommandBeyondRetention(int applicationCount, Runnable startExecutors) {
     cluster =
         new TestCluster(
             Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L, Setting.RETENTION_SECONDS, 60L), 1);
     operator = new TestZoneMoves(cluster);
     group = 1;
-    takeOver(1, createUnfiltered(1));
-    String crane = "T01/z1/crane";
-    Attempt blocker = cluster.createAttempt(new Effect.ExternalCommand(crane, "wait"));
+    startExecutors.run();
+    Attempt blocker = cluster.createAttempt(new Effect.ExternalCommand(QUEUED_CRANE, "wait"));
     var delayedVerdict = cluster.commitAttempt(blocker, cluster.reserveAttempt(1, blocker));
     // The lease keeps the decision known.
     long start = cluster.timeMs / 1000 + 86_400;
     Attempt queued =
         cluster.createAttempt(
-            new Effect.AcquireLease(crane, start, start + 1, "ship"),
-            new Effect.ExternalCommand(crane, "lift"));
+            new Effect.AcquireLease(QUEUED_CRANE, start, start + 1, "ship"),
+            new Effect.ExternalCommand(QUEUED_CRANE, "lift"));
     cluster.finalizeVerdict(1, cluster.commitAttempt(queued, cluster.reserveAttempt(1, queued)));
     for (int minute = 0; minute < 10; minute++) {
       cluster.timeMs += 60_000;
       getGroup().acknowledgeBlocks(SHARD);
-      getGroup().acknowledgeBlocks(1);
+      List.of(1, 2).stream().limit(applicationCount).forEach(getGroup()::acknowledgeBlocks);
     }
     assertThat(getGroup().engine.getPrunedSequence()).isPositive();
     cluster.finalizeVerdict(1, delayedVerdict);
     // The backlog is applied in a later block.
     getGroup().executeBlock(List.of());
 
-    var query =
-        Query.newBuilder().setAppliedEffects(queued.getDecision()).setAppliedResource(crane);
-    Answer answer = getGroup().readAnswer(query);
-    assertThat(answer.getAppliedEffects().getCommandReportsList())
-        .as("%s", answer)
-        .extracting(CommandReport::getState)
-        .containsExactly(CommandState.COMMAND_PENDING);
+    return queued.getDecision();
   }
 
   @Test
@@ -442,7 +472,7 @@ final class SharedConsumerTest {
                 .clearClaimantId()
                 .setRevision(active.getRevision())
                 .build())
-        .isEqualTo(active);
+        .isEqualTo(active.toBuilder().setUnnamedCursor(active.getClaimedCursor()).build());
   }
 
   @ParameterizedTest
@@ -555,6 +585,17 @@ final class SharedConsumerTest {
     assertThat(takeOver(3, createUnfiltered(2)).getActiveConsumer()).isEqualTo(2);
   }
 
+  @Test
+  void startsANewFilteredExecutorAtTheBacklogOfAnother() {
+    addApplications(2);
+    takeOver(2, createFiltered(2));
+    commitCommand();
+    long commandCursor = CommandCursors.createBlockEnd(getSequence());
+    addApplications(3);
+
+    assertThat(takeOver(3, createFiltered(3)).getInheritedCursor()).isLessThan(commandCursor);
+  }
+
   @Nested
   final class BusyExecutor {
     /** The active instance advances between each two polls of consumer 2. */
@@ -653,7 +694,7 @@ final class SharedConsumerTest {
   private void addApplications(int... consumers) {
     for (int consumer : consumers) {
       MembershipChange.Builder change = createRevocation(consumer);
-      change.getMemberBuilder().getEntryBuilder().addGroups(0);
+      change.getMemberBuilder().getEntryBuilder().addGroups(group);
       operator.applyChange(change);
     }
   }
@@ -739,14 +780,17 @@ final class SharedConsumerTest {
   }
 
   private FailoverState claimCommand(int sender, FailoverUpdate read, DecisionKey decision) {
+    return claimCommand(sender, read, readReports(decision).getFirst());
+  }
+
+  private FailoverState claimCommand(int sender, FailoverUpdate read, CommandReport command) {
     long cursor = CommandCursors.createBlockEnd(getSequence());
     FailoverUpdate.Builder update =
         read.toBuilder().setAction(FailoverAction.FAILOVER_ADVANCE).setClaimedCursor(cursor);
     update
         .addClaimsBuilder()
         .setCursor(cursor)
-        .setCommand(
-            readReports(decision).getFirst().toBuilder().setState(CommandState.COMMAND_UNKNOWN));
+        .setCommand(command.toBuilder().setState(CommandState.COMMAND_UNKNOWN));
     return applyAction(sender, read, update);
   }
 

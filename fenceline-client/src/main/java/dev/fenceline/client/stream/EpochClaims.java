@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which commands the active instance claims, and which the group has granted to it. The
@@ -40,6 +41,7 @@ final class EpochClaims {
   private long appliedRevision = -1;
   private long appliedCursor = -1;
   private boolean isLimitReached;
+  private @Nullable String contestedResource;
 
   /** {@code takeover} is the first state of the epoch. */
   EpochClaims(CommandQueue queue, ReportQueue reports, FailoverState takeover) {
@@ -58,12 +60,18 @@ final class EpochClaims {
     return isLimitReached;
   }
 
+  /** Returns a resource whose next command another shared consumer has claimed, or null. */
+  @Nullable String findContestedResource() {
+    return contestedResource;
+  }
+
   /** Marks the commands that {@code state} grants, and gives up those that may have started. */
   void applyState(FailoverState state) {
     if (state.getRevision() == appliedRevision && queue.getDeliveredCursor() == appliedCursor) {
       return;
     }
     appliedRevision = state.getRevision();
+    contestedResource = null;
     appliedCursor = queue.getDeliveredCursor();
     Set<Long> returnedCursors = Set.copyOf(state.getReturnedCursorsList());
     Set<String> returnedResources = new HashSet<>();
@@ -74,6 +82,7 @@ final class EpochClaims {
       String resource = entry.command.resource();
       if (returnedCursors.contains(entry.cursor)) {
         returnedResources.add(resource);
+        contestedResource = entry.isNamed ? resource : contestedResource;
       }
       if (inheritedReturns.contains(entry.cursor)) {
         inheritedResources.add(resource);
@@ -87,7 +96,12 @@ final class EpochClaims {
       } else if (entry.cursor <= takeover.getInheritedCursor()
           && !inheritedResources.contains(resource)) {
         entry.phase = Phase.DONE;
-        reports.addInherited(entry.cursor, entry.id, isRestored ? RESTORED : INHERITED);
+        // An earlier filter may not have selected it. If one did, its name already reads UNKNOWN.
+        if (isRestored
+            || state.getScope() != CommandScope.SCOPE_FILTERED
+            || entry.cursor <= state.getUnnamedCursor()) {
+          reports.addInherited(entry.cursor, entry.id, isRestored ? RESTORED : INHERITED);
+        }
       } else if (state.getRevision() > returnRevision && !returnedResources.contains(resource)) {
         entry.phase = Phase.CLAIMED;
         if (isRestored) {
@@ -147,7 +161,7 @@ final class EpochClaims {
     while (remainingCount > 0 && !rotation.isEmpty()) {
       Deque<Entry> entries = rotation.removeFirst();
       if (entries.size() > keptCount) {
-        isChanged |= addClaim(update, state, entries.removeFirst());
+        isChanged |= addClaim(update, entries.removeFirst());
         remainingCount--;
         rotation.addLast(entries);
       }
@@ -161,15 +175,14 @@ final class EpochClaims {
     return isChanged;
   }
 
-  /** Returns whether the claim is new. The group cannot see a filter, so it gets each command. */
-  private static boolean addClaim(FailoverUpdate.Builder update, FailoverState state, Entry entry) {
-    boolean isNew = entry.phase == Phase.UNCLAIMED;
-    if (isNew
-        && (state.getScope() == CommandScope.SCOPE_FILTERED
-            || entry.cursor <= state.getNamedCursor())) {
-      entry.isNamed = true;
-      update.addClaimsBuilder().setCursor(entry.cursor).setCommand(createName(entry));
+  /** Returns whether the claim is new. It is not if another executor has held the command. */
+  private static boolean addClaim(FailoverUpdate.Builder update, Entry entry) {
+    if (entry.phase != Phase.UNCLAIMED) {
+      return false;
     }
+    boolean isNew = !entry.isNamed;
+    entry.isNamed = true;
+    update.addClaimsBuilder().setCursor(entry.cursor).setCommand(createName(entry));
     return isNew;
   }
 

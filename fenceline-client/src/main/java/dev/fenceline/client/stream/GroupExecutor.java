@@ -113,6 +113,7 @@ final class GroupExecutor {
     this.role = new FailoverRole(environment, options.sharedConsumer());
     this.queue = new CommandQueue(group, options.resourceFilter(), 0);
     this.retryTimeMs = role.getTimeMs();
+    this.commandStartTimeMs = role.getTimeMs();
   }
 
   CommandExecutor.Status getStatus() {
@@ -436,6 +437,7 @@ final class GroupExecutor {
             || (queue.hasZoneMoveAfter(state.getFinishedCursor())
                 && update.getFinishedCursor() > state.getFinishedCursor())
             || changesClaims
+            || (active.findContestedResource() != null && hasRecentStart())
             || (hasCommands && queue.entries.getFirst().cursor <= update.getFinishedCursor());
     return isDue ? update : null;
   }
@@ -537,7 +539,7 @@ final class GroupExecutor {
     }
     if (claims != null
         && !busyResources.isEmpty()
-        && role.getTimeMs() - commandStartTimeMs >= STALL_TIMEOUT_MS
+        && !hasRecentStart()
         && (claims.isLimitReached() || queue.isFull())) {
       return Optional.of(
           "%s commands run or wait on resources such as %s, so no later one starts"
@@ -547,7 +549,16 @@ final class GroupExecutor {
                       : queue.entries.size(),
                   Collections.min(busyResources)));
     }
+    if (claims != null && claims.findContestedResource() != null && !hasRecentStart()) {
+      return Optional.of(
+          "another shared consumer's filter selects %s too, and its claim is unfinished; it needs a running instance"
+              .formatted(claims.findContestedResource()));
+    }
     return Optional.ofNullable(subscription).flatMap(current -> current.getStatus().stallCause());
+  }
+
+  private boolean hasRecentStart() {
+    return role.getTimeMs() - commandStartTimeMs < STALL_TIMEOUT_MS;
   }
 
   private static FencingToken createToken(FailoverState state) {

@@ -92,10 +92,12 @@ final class Applications {
 
   /** No later first start runs a command that {@code state} may have claimed without a name. */
   void recordUnnamedClaims(FailoverState state) {
-    if (state.getScope() != CommandScope.SCOPE_FILTERED) {
-      formerSubscriberSequence =
-          Math.max(formerSubscriberSequence, CommandCursors.getSequence(state.getClaimedCursor()));
-    }
+    long cursor =
+        state.getScope() == CommandScope.SCOPE_UNDECLARED
+            ? state.getClaimedCursor()
+            : state.getUnnamedCursor();
+    formerSubscriberSequence =
+        Math.max(formerSubscriberSequence, CommandCursors.getSequence(cursor));
   }
 
   boolean hasDeclared(int consumer) {

@@ -8,9 +8,9 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.wire.Applied;
+import dev.fenceline.protocol.wire.CommandClaim;
 import dev.fenceline.protocol.wire.CommandReport;
 import dev.fenceline.protocol.wire.CommandReportOrBuilder;
-import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.FailoverStateOrBuilder;
@@ -80,11 +80,12 @@ public final class CommandReports {
    * Claims {@code command} unless it has a row, and returns the {@code claimant_id} that then holds
    * it, or nothing if it has a report. Until the report, its row has {@code COMMAND_PENDING}.
    */
-  OptionalInt claimCommand(FailoverStateOrBuilder state, CommandReport command) {
+  OptionalInt claimCommand(FailoverStateOrBuilder state, CommandClaim claim) {
     group.budget.addCost(BlockBudget.PAGE_COST);
+    CommandReport command = claim.getCommand();
     if (!isRetained(command)) {
-      // It has no row. An unfiltered state names only commands that another may have started.
-      return state.getScope() == CommandScope.SCOPE_FILTERED
+      // It has waited for longer than the retention, and can have no row.
+      return claim.getCursor() > state.getReplacedCursor()
           ? OptionalInt.of(state.getClaimantId())
           : OptionalInt.empty();
     }
@@ -161,6 +162,11 @@ public final class CommandReports {
       // Its report may have been in the lost history.
       return Optional.of(CommandState.COMMAND_UNKNOWN);
     }
+    CommandReport claim = findRow(command);
+    if (claim != null && consumers.findClaimant(claim.getConsumer()).isEmpty()) {
+      // The epoch that has claimed it is over.
+      return Optional.of(CommandState.COMMAND_UNKNOWN);
+    }
     boolean awaitsBound =
         group.rules.replicatesConsumerRoles()
             && group.restores.getRestartEpoch() > 0
@@ -168,8 +174,7 @@ public final class CommandReports {
     if (awaitsBound || sequence > consumers.findPassedSequence()) {
       return Optional.of(CommandState.COMMAND_PENDING);
     }
-    // A row is a claim whose executor has passed it, as after a restart with a narrower filter.
-    return consumers.isSkipped(sequence) || findRow(command) != null
+    return consumers.isSkipped(sequence) || claim != null
         ? Optional.of(CommandState.COMMAND_UNKNOWN)
         : Optional.empty();
   }

@@ -353,7 +353,8 @@ public final class SharedConsumers {
     restartIfAbandoned(sender, update, state);
     applications.recordInstance(sender, update);
     if (state.getScope() == CommandScope.SCOPE_UNDECLARED) {
-      declareScope(update, state);
+      boolean isFromVersion4 = states.containsKey(state.getSharedConsumer());
+      declareScope(update, state.setUnnamedCursor(isFromVersion4 ? state.getClaimedCursor() : 0));
     }
     return state;
   }
@@ -366,17 +367,16 @@ public final class SharedConsumers {
     if (!isFiltered) {
       applications.recordInstance(sender, update);
       long cursor = findSlowestApplication().orElseThrow().getFinishedCursor();
-      state
-          .setNamedCursor(
-              findMaximum(each -> Math.max(each.getClaimedCursor(), each.getNamedCursor())))
-          .setClaimedCursor(cursor)
-          .setFinishedCursor(cursor)
-          .clearReturnedCursors();
+      state.setClaimedCursor(cursor).setFinishedCursor(cursor).clearReturnedCursors();
     }
     restartIfAbandoned(sender, update, state);
     applications.recordInstance(sender, update);
     listApplications().forEach(applications::recordUnnamedClaims);
-    state.setEpoch(findMaximum(FailoverState::getEpoch)).clearInstanceId().clearDeniedCursors();
+    state
+        .setEpoch(findMaximum(FailoverState::getEpoch))
+        .setReplacedCursor(findMaximum(FailoverState::getClaimedCursor))
+        .clearInstanceId()
+        .clearDeniedCursors();
     List<Integer> indexes =
         isFiltered ? applications.listSharedConsumers() : List.of(state.getSharedConsumer());
     for (int shared : indexes) {
@@ -393,7 +393,20 @@ public final class SharedConsumers {
         state
             .setScope(update.getScope())
             .setRevision(Math.max(state.getRevision(), findMaximum(FailoverState::getRevision)) + 1)
-            .setClaimantId((int) findMaximum(FailoverState::getClaimantId) + 1));
+            .setReplacedCursor(
+                Math.max(state.getReplacedCursor(), findMaximum(FailoverState::getReplacedCursor)))
+            .setClaimantId(createClaimantId()));
+  }
+
+  private int createClaimantId() {
+    return (int) findMaximum(FailoverState::getClaimantId) + 1;
+  }
+
+  /** Returns the state whose current epoch has {@code claimantId}. */
+  Optional<FailoverState> findClaimant(int claimantId) {
+    return listApplications().stream()
+        .filter(state -> state.getClaimantId() == claimantId)
+        .findFirst();
   }
 
   /** Leaves the state with the highest claimed cursor. Rules version 4 can have left several. */
@@ -460,6 +473,16 @@ public final class SharedConsumers {
     long sequence = applications.findStartSequence(consumer);
     if (group.rules.replicatesConsumerRoles()) {
       long passedSequence = Math.min(findPassedSequence(), group.sequence - 1);
+      // Names keep it from repeating what the others have claimed, and from overtaking the rest.
+      long joinedSequence = sequence;
+      sequence =
+          findSlowestApplication()
+              .filter(slowest -> slowest.getScope() == CommandScope.SCOPE_FILTERED)
+              .map(slowest -> CommandCursors.getCoveredSequence(slowest.getFinishedCursor()))
+              .filter(finished -> finished >= group.retention.getPrunedSequence())
+              .map(finished -> Math.max(finished, applications.findSubscriberSequence()))
+              .filter(finished -> finished < joinedSequence)
+              .orElse(joinedSequence);
       sequence = Math.max(sequence, passedSequence);
       applications.recordSkippedBlocks(passedSequence, sequence);
     }
@@ -539,6 +562,9 @@ public final class SharedConsumers {
         .setActiveConsumer(sender.index())
         .clearDeniedCursors()
         .setInheritedCursor(state.getClaimedCursor());
+    if (hasScope(update)) {
+      state.setClaimantId(createClaimantId());
+    }
   }
 
   /** Returns false while it is open which commands a lost history may have started. */
@@ -606,14 +632,15 @@ public final class SharedConsumers {
 
   /** A command that another state has not finished holds back the later ones on its resource. */
   private void applyClaim(CommandClaim claim, FailoverState.Builder state) {
-    OptionalInt claimantId = group.commandReports.claimCommand(state, claim.getCommand());
+    OptionalInt claimantId = group.commandReports.claimCommand(state, claim);
     if (claimantId.equals(OptionalInt.of(state.getClaimantId()))) {
       return;
     }
     boolean isUnfinished =
-        listApplications().stream()
-            .filter(other -> claimantId.equals(OptionalInt.of(other.getClaimantId())))
-            .anyMatch(other -> other.getFinishedCursor() < claim.getCursor());
+        claimantId.isPresent()
+            && findClaimant(claimantId.getAsInt())
+                .filter(other -> other.getFinishedCursor() < claim.getCursor())
+                .isPresent();
     if (isUnfinished && state.getReturnedCursorsCount() < Limits.MAX_RETURNED_CURSORS) {
       state.addReturnedCursors(claim.getCursor());
     } else {

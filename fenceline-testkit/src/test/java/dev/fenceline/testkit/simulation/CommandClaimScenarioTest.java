@@ -36,6 +36,7 @@ final class CommandClaimScenarioTest {
   private final List<String> started = new ArrayList<>();
   private final Map<String, Integer> commandCounts = new HashMap<>();
   private final CompletableFuture<CommandResult> slowResult = new CompletableFuture<>();
+  private final List<CompletableFuture<CommandResult>> heldResults = new ArrayList<>();
   private Scenario scenario;
   private SimulatedCluster cluster;
   private ExecutorNode first;
@@ -212,16 +213,81 @@ final class CommandClaimScenarioTest {
     first = startInstance(1, OPTIONS.withResourceFilter(_ -> true));
     commitCommands("slow", 3);
     waitUntilStarted("slow-0", TAKEOVER_TIMEOUT);
-    CompletableFuture<Void> closure = first.getExecutor().startClosing();
-    cluster.runFor(CLAIM_TIMEOUT);
-    finishSlowCommand();
-    scenario.awaitResult(closure);
-    first.kill();
+    closeAfterSlowCommand(first);
 
     startInstance(1, OPTIONS);
 
     assertThat(readFinalStates()).containsExactly("EXECUTED", "EXECUTED", "EXECUTED");
     assertThat(started).isEqualTo(listTexts("slow", 3));
+  }
+
+  @Test
+  void runsTheBacklogOfAnExecutorThatGainsAFilterAndDropsIt() {
+    createCluster(1, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS);
+    commitCommands("slow", 3);
+    closeAfterSlowCommand(first);
+    ExecutorNode narrowed = startInstance(1, OPTIONS.withResourceFilter(_ -> true), false);
+    cluster.runUntil(TAKEOVER_TIMEOUT, "the filter applies", () -> started.contains("slow-1"));
+    closeAfterSlowCommand(narrowed);
+
+    startInstance(1, OPTIONS);
+
+    assertThat(readFinalStates()).containsExactly("EXECUTED", "EXECUTED", "EXECUTED");
+    assertThat(started).isEqualTo(listTexts("slow", 3));
+  }
+
+  @Test
+  void leavesTheBacklogOfAnotherExecutorAloneAfterItsFilterIsWidened() {
+    createCluster(1, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS.withResourceFilter(name -> name.endsWith("/own")), false);
+    startInstance(2, createOptions(2).withResourceFilter(name -> name.endsWith("/slow")));
+    commitCommands("own", 1);
+    commitCommands("slow", 8);
+    cluster.runFor(Duration.ofSeconds(2));
+    first.kill();
+    startInstance(1, OPTIONS.withResourceFilter(_ -> true));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    finishSlowCommand();
+
+    assertThat(readFinalStates()).containsOnlyOnce("UNKNOWN");
+    assertThat(listStarted("slow")).isEqualTo(listTexts("slow", 8));
+  }
+
+  @Test
+  void reportsAStallBehindTheClaimOfALostExecutor() {
+    createCluster(1, ProtocolVersion.LATEST);
+    ExecutorNode lost = startInstance(2, createOptions(2).withResourceFilter(_ -> true));
+    commitCommands("slow", 1);
+    waitUntilStarted("slow-0", TAKEOVER_TIMEOUT);
+    lost.kill();
+    first = startInstance(1, OPTIONS.withResourceFilter(_ -> true));
+
+    cluster.runFor(TAKEOVER_TIMEOUT);
+
+    assertThat(readStall(first, 0)).contains("another shared consumer", "/slow");
+    long blockCount = cluster.getMonitor().getState().getBlockCount();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getMonitor().getState().getBlockCount() - blockCount).isLessThan(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restarted executor does not read the commands that it has passed again",
+      withExceptions = AssertionError.class)
+  void keepsTheOrderOfABacklogThatAWidenedFilterSelects() {
+    createCluster(1, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS.withResourceFilter(_ -> false));
+    startInstance(2, createOptions(2).withResourceFilter(_ -> true));
+    commitCommands("slow", 8);
+    cluster.runFor(Duration.ofSeconds(2));
+    first.kill();
+    startInstance(1, OPTIONS.withResourceFilter(_ -> true));
+    commitCommands("slow", 1);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(started).containsExactly("slow-0");
   }
 
   @Test
@@ -290,7 +356,26 @@ final class CommandClaimScenarioTest {
     startInstance(2, OPTIONS);
   }
 
+  private static ExecutorOptions createOptions(int sharedConsumer) {
+    return ExecutorOptions.forSharedConsumer(sharedConsumer).withMaxClaimedCommands(3);
+  }
+
+  private void closeAfterSlowCommand(ExecutorNode node) {
+    cluster.runFor(CLAIM_TIMEOUT);
+    CompletableFuture<Void> closure = node.getExecutor().startClosing();
+    cluster.runFor(CLAIM_TIMEOUT);
+    finishSlowCommand();
+    List.copyOf(heldResults).forEach(result -> result.complete(CommandResult.ofExecuted("")));
+    scenario.awaitResult(closure);
+    node.kill();
+  }
+
   private ExecutorNode startInstance(int consumer, ExecutorOptions options) {
+    return startInstance(consumer, options, true);
+  }
+
+  /** Unless {@code returnsAtOnce}, every handler waits for {@link #closeAfterSlowCommand}. */
+  private ExecutorNode startInstance(int consumer, ExecutorOptions options, boolean returnsAtOnce) {
     var node =
         new ExecutorNode(
             cluster,
@@ -298,6 +383,10 @@ final class CommandClaimScenarioTest {
             options,
             (_, command) -> {
               started.add(command.text());
+              if (!returnsAtOnce) {
+                heldResults.add(new CompletableFuture<>());
+                return heldResults.getLast();
+              }
               return command.text().equals("slow-0")
                   ? slowResult
                   : CompletableFuture.completedFuture(CommandResult.ofExecuted(""));
