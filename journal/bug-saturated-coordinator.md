@@ -42,6 +42,18 @@ On a whole core at 750/s, that build refused nothing in a cold start, or after a
 **Cost.** A refusal takes CPU time on the saturated thread. In `bench` that is the generator, 17% of the loop. With 0.3.0 the HTTP planner ran out of its 4,000 connections and dropped the excess itself, at no cost to the gateway.
 The gateway now answers each, so at three times its capacity it commits less.
 
+A later comparison used one group, `PlannerBenchmark` with 4,000 connections, and the gateway's thread beside a spinning process on a busy machine. The runs alternated.
+
+| offered, and the thread's share of a core | build | commits/s | refusals/s | thread's time for each commit, us |
+| --- | --- | --- | --- | --- |
+| 1,800/s, 19% | 0.3.0 | 850, 849 | 871, 1,106 | 240, 223 |
+| | `e78dc038` | 1,087, 933 | 847, 1,007 | 171, 188 |
+| 1,600/s, 9% | 0.3.0 | 645, 662 | 27, 0 | 145, 151 |
+| | `e78dc038` | 518, 545 | 1,067, 724 | 162, 167 |
+
+The gateway is thus behind only where 0.3.0 answers none of the excess, by 11% in time for each commit. Refusing at the request's head, a table of routes and a cached body were considered:
+in 808 samples of the thread, all routing had 9, and the formatting of refusals fewer. The rest of a refusal is its read, decoding and write, which only not answering saves.
+
 **Profile.** 232 samples of the saturated loop: replies 29%, the generator 17%, starting attempts 13%, encoding 11%, flushes 11%. No method has more than 6% (`RecentLeases.hasOverlap`), so no cheap gain was found.
 
 A model-run tester later saw about 2,500 aborts by id hold most of `maxRequestCount` while commits were refused. They now pass the same admission.

@@ -14,8 +14,10 @@ final class CommandWaits {
   private static final long FIRST_POLL_DELAY_MS = 10;
   private static final long MAX_POLL_DELAY_MS = 500;
 
-  /** A delay is at least this long for each running wait, so all send 100 polls a second. */
-  private static final long POLL_DELAY_MS_PER_WAIT = 10;
+  /**
+   * A delay is at least this long for each running wait, so all send at most 500 polls a second.
+   */
+  private static final long POLL_DELAY_MS_PER_WAIT = 2;
 
   private final AtomicInteger waitCount = new AtomicInteger();
 

@@ -27,8 +27,8 @@ final class CommandWaitsTest {
     answer.complete(PENDING);
 
     assertThat(results).allMatch(result -> result.join().equals(PENDING));
-    // The first lookup, the last, and one for the remainder of a millisecond.
-    assertThat(lookupCount.get()).isBetween(300, 3 * 300);
+    // Each wait has a first and a last lookup, and all share 500 a second between those.
+    assertThat(lookupCount.get()).isBetween(300, 2 * 300 + 2 * 500);
   }
 
   @Test

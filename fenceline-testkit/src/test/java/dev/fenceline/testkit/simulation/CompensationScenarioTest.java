@@ -202,7 +202,14 @@ final class CompensationScenarioTest {
   void commitsNothingAfterItsCallIsCancelled() {
     commitEffects("booking", acquireLease(BERTH, 100, 200));
 
-    getClient(1).compensate(Scenario.createId("booking")).cancel(false);
+    List<Scenario.HeldFrame> reads = new ArrayList<>();
+    Runnable resume =
+        scenario.holdFrames(reads, (_, _, frame) -> frame.getRead().getQuery().hasAppliedEffects());
+    CompletableFuture<Compensation> call = getClient(1).compensate(Scenario.createId("booking"));
+    scenario.cluster.runUntil(Scenario.TIMEOUT, "the second step runs", () -> !reads.isEmpty());
+
+    call.cancel(false);
+    resume.run();
     scenario.cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(scenario.readHolders(0, 1)).hasSize(1);
