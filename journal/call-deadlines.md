@@ -19,8 +19,11 @@ An explanation leaves 1.5 s of its timeout to the status requests that name the 
 **Cost.** A remainder needs an attempt for each lease that an equal one has replaced, and one of 256 leases took 28 s. One deadline would have ended every such call for good.
 `UnfinishedPlans` keeps the skips for a repeated call. It keeps only those with a `VoidWindow`, which the groups check again, so a stale one cannot give a wrong answer.
 
+The first version let a page run into the deadline. A model-run tester showed that 32 concurrent listings of 10,000 resources then all timed out together, and discarded their work, where 0.3.0 had answered in 10 to 20 s.
+A page now ends with its token in the second half of the timeout. A small selection is never divided, since its readers may look at one page only.
+
 **What stays.** An attempt that was sent can commit after `UNKNOWN`, until it expires. No client can recall a signed request, and an abort would make the original permanent.
 A request that waited in a paused gateway no longer runs, since the end of its connection follows it.
 
-**Tests.** `LargeStateScenarioTest`: `endsASearchAtTheTimeoutOfItsCall` and `startsNoReadOfASearchAfterItIsCancelled`. `CompensationScenarioTest`: `commitsNothingAfterItsCallIsCancelled` and `continuesARemainderThatHasTimedOut`.
+**Tests.** `LargeStateScenarioTest`: `endsASearchAtTheTimeoutOfItsCall`, the two tests of a slow page and `startsNoReadOfASearchAfterItIsCancelled`. `CompensationScenarioTest`: `commitsNothingAfterItsCallIsCancelled` and `continuesARemainderThatHasTimedOut`.
 `HttpServerTest`: `endsTheCallOfAClientThatHasGone` and `givesAllCallsOfARequestOneTimeout`.

@@ -1,6 +1,7 @@
 package dev.fenceline.client;
 
 import dev.fenceline.client.internal.NettyClients;
+import dev.fenceline.client.internal.query.Queries;
 import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.ClusterConfig;
@@ -102,16 +103,7 @@ public interface FencelineClient extends AutoCloseable {
   default CompletableFuture<List<TimeWindow>> findFreeWindows(
       String resource, TimeWindow window, Duration minimumLength) {
     return findFreeWindows(resource, window, minimumLength, FreeWindowPage.MAX_WINDOWS)
-        .thenApply(
-            page -> {
-              if (page.hasMore()) {
-                throw new FencelineException(
-                    FencelineException.Code.INVALID_ARGUMENT,
-                    "the window reaches the limit of %d gaps or %d leases; pass a limit to read it in pages"
-                        .formatted(FreeWindowPage.MAX_WINDOWS, FreeWindowPage.MAX_SCANNED_LEASES));
-              }
-              return page.windows();
-            });
+        .thenApply(Queries::requireAllGaps);
   }
 
   /** Returns the first page of those gaps, with up to {@code limit} of them. */

@@ -201,7 +201,25 @@ public final class ClientNode implements ClientEndpoint {
   public CompletableFuture<FreeWindowPage> findFreeWindows(
       String resource, TimeWindow window, Duration minimumLength, int limit) {
     admitRead(resource);
-    return runQueries(queries -> queries.findFreeWindows(resource, window, minimumLength, limit));
+    return runQueries(
+        queries ->
+            queries.findFreeWindows(resource, window, minimumLength, limit, /* isPaged= */ true));
+  }
+
+  @Override
+  public CompletableFuture<List<TimeWindow>> findFreeWindows(
+      String resource, TimeWindow window, Duration minimumLength) {
+    admitRead(resource);
+    return runQueries(
+        queries ->
+            queries
+                .findFreeWindows(
+                    resource,
+                    window,
+                    minimumLength,
+                    FreeWindowPage.MAX_WINDOWS,
+                    /* isPaged= */ false)
+                .thenApply(Queries::requireAllGaps));
   }
 
   @Override

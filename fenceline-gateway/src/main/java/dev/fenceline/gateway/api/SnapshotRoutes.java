@@ -118,7 +118,12 @@ public final class SnapshotRoutes {
                 .thenCompose(
                     _ ->
                         query.readPage(
-                            client, parameters.selection(), page, parameters.request()::trackCall)),
+                            client,
+                            parameters.selection(),
+                            page,
+                            call -> {
+                              var _ = parameters.request().trackCall(call);
+                            })),
             query::formatResult)
         .whenComplete((_, _) -> permits.release(group));
   }

@@ -68,22 +68,54 @@ final class LargeStateScenarioTest {
 
     @Test
     void endsASearchAtTheTimeoutOfItsCall() {
-      SimulatedProcess process = cluster.getCoordinator(1).getProcess();
       var search =
-          reader.findFreeWindows(BERTH, new TimeWindow(0, 50_000), Duration.ofSeconds(1), 1);
+          restartReader().findFreeWindows(BERTH, new TimeWindow(0, 50_000), Duration.ofSeconds(1));
 
+      assertThat(runSlowly(search)).isLessThan(Duration.ofSeconds(13));
+      assertThat(search.exceptionNow()).hasMessageContaining("timed out after 10000 ms");
+    }
+
+    @Test
+    void endsASlowPageOfFreeWindowsBeforeItsTimeout() {
+      var search =
+          restartReader()
+              .findFreeWindows(BERTH, new TimeWindow(0, 50_000), Duration.ofSeconds(1), 1);
+
+      assertThat(runSlowly(search)).isLessThan(Duration.ofSeconds(10));
+      assertThat(search.join().nextStart().orElseThrow()).isPositive();
+    }
+
+    @Test
+    void endsASlowPageOfASnapshotBeforeItsTimeout() {
+      var page =
+          scenario
+              .awaitResult(restartReader().openReadSnapshot(ResourceSelection.ofPrefix(BERTH)))
+              .listResources();
+
+      assertThat(runSlowly(page)).isLessThan(Duration.ofSeconds(10));
+      assertThat(page.join().nextPageToken()).isPresent();
+    }
+
+    /** Returns a connected client with the default timeout, which the simulator shortens. */
+    private FencelineClient restartReader() {
+      cluster
+          .getCoordinator(1)
+          .changeOptions(options -> options.withTimeout(Duration.ofSeconds(10)));
+      scenario.awaitResult(cluster.getCoordinator(1).readResource(BERTH + "-unused"));
+      return cluster.getCoordinator(1).getClient();
+    }
+
+    /** Returns the duration of {@code call}. No single step reaches the timeout of 10 s. */
+    private Duration runSlowly(CompletableFuture<?> call) {
+      SimulatedProcess process = cluster.getCoordinator(1).getProcess();
       long startNanos = cluster.getQueue().getNowNanos();
-
-      // No single read reaches the timeout of 10 s.
-      while (!search.isDone()) {
+      while (!call.isDone()) {
         process.pause();
         cluster.runFor(Duration.ofSeconds(2));
         process.resume();
         cluster.runFor(Duration.ofMillis(1));
       }
-
-      assertThat(Duration.ofNanos(cluster.getQueue().getNowNanos() - startNanos))
-          .isLessThan(Duration.ofSeconds(13));
+      return Duration.ofNanos(cluster.getQueue().getNowNanos() - startNanos);
     }
 
     @Test

@@ -8,18 +8,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * The one deadline of a call with several steps, each a {@link PendingCall}. No step starts after
- * it, and a running one ends at the next tick. It is thread-safe. See journal/call-deadlines.md.
+ * The one deadline of a call with several steps. No step starts after it, and a running one ends at
+ * the next tick. It is thread-safe. See journal/call-deadlines.md.
  */
 public final class CallDeadline {
   final Duration timeout;
-  private final Dispatcher dispatcher;
+
   private final Scheduler scheduler;
   private final long startNanos;
   private volatile boolean isCancelled;
 
-  CallDeadline(Dispatcher dispatcher, Scheduler scheduler, Duration timeout) {
-    this.dispatcher = dispatcher;
+  CallDeadline(Scheduler scheduler, Duration timeout) {
+
     this.scheduler = scheduler;
     this.timeout = timeout;
     startNanos = scheduler.getMonotonicNanos();
@@ -31,22 +31,6 @@ public final class CallDeadline {
     CompletableFuture<T> result = steps.apply(this);
     result.whenComplete((value, failure) -> isCancelled = true);
     return result;
-  }
-
-  public <T> CompletableFuture<T> startCall(PendingCall<T> step) {
-    return startCall(step, timeout);
-  }
-
-  /** Ends {@code step} after {@code stepTimeout}, or at the deadline if that is earlier. */
-  public <T> CompletableFuture<T> startCall(PendingCall<T> step, Duration stepTimeout) {
-    step.callDeadline = this;
-    return hasPassed() ? createTimeout() : dispatcher.startCall(step, stepTimeout);
-  }
-
-  /** See {@link Dispatcher#startWait}. */
-  public <T> CompletableFuture<T> startWait(PendingCall<T> step) {
-    step.callDeadline = this;
-    return hasPassed() ? createTimeout() : dispatcher.startWait(step, timeout);
   }
 
   public boolean hasPassed() {
@@ -66,7 +50,7 @@ public final class CallDeadline {
     return TimeUnit.NANOSECONDS.convert(timeout) - (scheduler.getMonotonicNanos() - startNanos);
   }
 
-  private <T> CompletableFuture<T> createTimeout() {
+  <T> CompletableFuture<T> createTimeout() {
     return CompletableFuture.failedFuture(
         new FencelineException(
             FencelineException.Code.UNAVAILABLE,

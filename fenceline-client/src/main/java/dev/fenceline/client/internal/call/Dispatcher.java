@@ -51,7 +51,24 @@ public final class Dispatcher {
   }
 
   public CallDeadline createDeadline(Duration timeout) {
-    return new CallDeadline(this, scheduler, timeout);
+    return new CallDeadline(scheduler, timeout);
+  }
+
+  public <T> CompletableFuture<T> startStep(CallDeadline deadline, PendingCall<T> step) {
+    return startStep(deadline, step, deadline.timeout);
+  }
+
+  /** Ends {@code step} after {@code timeout}, or at {@code deadline} if that is earlier. */
+  public <T> CompletableFuture<T> startStep(
+      CallDeadline deadline, PendingCall<T> step, Duration timeout) {
+    step.callDeadline = deadline;
+    return deadline.hasPassed() ? deadline.createTimeout() : startCall(step, timeout);
+  }
+
+  /** Like {@link #startWait}, for a step. */
+  public <T> CompletableFuture<T> startWaitStep(CallDeadline deadline, PendingCall<T> step) {
+    step.callDeadline = deadline;
+    return deadline.hasPassed() ? deadline.createTimeout() : startWait(step, deadline.timeout);
   }
 
   public <T> CompletableFuture<T> startCall(PendingCall<T> call) {

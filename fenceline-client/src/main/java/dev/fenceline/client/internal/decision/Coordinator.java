@@ -125,7 +125,8 @@ public final class Coordinator {
     decision.retentionDate = retentionDate;
     dispatcher.admitCall();
     sessions.admitCall(decision.homeGroup);
-    return deadline.startCall(
+    return dispatcher.startStep(
+        deadline,
         createCommit(
             decision,
             id,

@@ -190,12 +190,14 @@ final class Verdicts {
   }
 
   CompletableFuture<Outcome> lookUpOutcome(DecisionId id, CallDeadline deadline) {
-    return runAtHome(id, deadline, shardMap -> deadline.startCall(createLookup(id, shardMap)));
+    return runAtHome(
+        id, deadline, shardMap -> dispatcher.startStep(deadline, createLookup(id, shardMap)));
   }
 
   CompletableFuture<Outcome> abortDecision(DecisionId id) {
     CallDeadline deadline = dispatcher.createDeadline();
-    return runAtHome(id, deadline, shardMap -> deadline.startCall(createAbort(id, shardMap)));
+    return runAtHome(
+        id, deadline, shardMap -> dispatcher.startStep(deadline, createAbort(id, shardMap)));
   }
 
   /** Like any other timeout, that of a move leaves the outcome unknown. */

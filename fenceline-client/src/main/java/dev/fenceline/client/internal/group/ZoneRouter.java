@@ -144,7 +144,7 @@ public final class ZoneRouter {
                 result.complete(value);
               } else if (isMoveFailure(failure) && !deadline.hasPassed()) {
                 CompletableFuture.completedFuture(new RoutingWait(map.getVersion()))
-                    .thenCompose(deadline::startWait)
+                    .thenCompose(wait -> dispatcher.startWaitStep(deadline, wait))
                     .thenRun(() -> runAttempt(call, result, deadline))
                     .exceptionally(
                         cause -> {

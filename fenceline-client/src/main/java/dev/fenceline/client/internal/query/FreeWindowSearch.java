@@ -8,11 +8,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Collects one {@link FreeWindowPage} from consecutive pages of leases. */
 final class FreeWindowSearch {
   private final Function<TimeWindow, CompletableFuture<ResourceState>> leaseReader;
+  private final BooleanSupplier mayReadMore;
   private final long minimumSeconds;
   private final int limit;
   private final List<TimeWindow> gaps = new ArrayList<>();
@@ -20,17 +22,22 @@ final class FreeWindowSearch {
 
   FreeWindowSearch(
       Function<TimeWindow, CompletableFuture<ResourceState>> leaseReader,
+      BooleanSupplier mayReadMore,
       long minimumSeconds,
       int limit) {
     this.leaseReader = leaseReader;
     this.minimumSeconds = minimumSeconds;
+    this.mayReadMore = mayReadMore;
     this.limit = limit;
   }
 
   /** Requires every lease that overlaps {@code window}, and fewer than a page may read. */
   static List<TimeWindow> listGaps(ResourceState state, TimeWindow window, long minimumSeconds) {
     return new FreeWindowSearch(
-            rest -> CompletableFuture.completedFuture(state), minimumSeconds, Integer.MAX_VALUE)
+            rest -> CompletableFuture.completedFuture(state),
+            () -> true,
+            minimumSeconds,
+            Integer.MAX_VALUE)
         .searchWindow(window)
         .join()
         .windows();
@@ -53,7 +60,9 @@ final class FreeWindowSearch {
       }
     }
     if (state.hasMoreLeases()) {
-      return searchWindow(new TimeWindow(start, window.end()));
+      return mayReadMore.getAsBoolean()
+          ? searchWindow(new TimeWindow(start, window.end()))
+          : completePage(state, OptionalLong.of(start));
     }
     addGap(start, window.end());
     return completePage(state, OptionalLong.empty());

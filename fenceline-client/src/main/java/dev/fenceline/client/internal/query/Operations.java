@@ -122,19 +122,22 @@ public final class Operations implements ClusterOperations {
   }
 
   CompletableFuture<QueryResult> runQuery(int group, Query query, CallDeadline deadline) {
-    return deadline.startCall(
-        createRead(group, query, /* hasDefaultTimeout= */ deadline.isInFirstHalf()));
+    return dispatcher.startStep(
+        deadline, createRead(group, query, /* hasDefaultTimeout= */ deadline.isInFirstHalf()));
   }
 
   CompletableFuture<QueryResult> runQuery(
       int group, Query query, CallDeadline deadline, Duration timeout) {
-    return deadline.startCall(createRead(group, query, /* hasDefaultTimeout= */ false), timeout);
+    return dispatcher.startStep(
+        deadline, createRead(group, query, /* hasDefaultTimeout= */ false), timeout);
   }
 
   CompletableFuture<Verdict> abortRepair(int group, DecisionKey original, CallDeadline deadline) {
     return CompletableFuture.supplyAsync(sessions::createMessageId, dispatcher::execute)
         .thenCompose(
-            nonce -> deadline.startCall(new RepairAbortCall(sessions, group, original, nonce)));
+            nonce ->
+                dispatcher.startStep(
+                    deadline, new RepairAbortCall(sessions, group, original, nonce)));
   }
 
   private QuorumRead createRead(int group, Query query, boolean hasDefaultTimeout) {

@@ -82,14 +82,31 @@ public final class Queries {
             });
   }
 
+  /** Throws unless {@code page} has all gaps of its window. */
+  public static List<TimeWindow> requireAllGaps(FreeWindowPage page) {
+    if (page.hasMore()) {
+      throw new FencelineException(
+          FencelineException.Code.INVALID_ARGUMENT,
+          "the window reaches the limit of %d gaps or %d leases; pass a limit to read it in pages"
+              .formatted(FreeWindowPage.MAX_WINDOWS, FreeWindowPage.MAX_SCANNED_LEASES));
+    }
+    return page.windows();
+  }
+
+  /**
+   * With {@code isPaged}, the page ends in the second half of the timeout, which would discard it.
+   */
   public CompletableFuture<FreeWindowPage> findFreeWindows(
-      String resource, TimeWindow window, Duration minimumLength, int limit) {
+      String resource, TimeWindow window, Duration minimumLength, int limit, boolean isPaged) {
     checkRange("limit", limit, 1, FreeWindowPage.MAX_WINDOWS);
     Names.checkResource(resource);
     InputRules.throwIfPresent(InputRules.describeResource(resource));
     long minimumSeconds = checkSearch(window, minimumLength);
     return new FreeWindowSearch(
-            rest -> readResource(resource, rest, Limits.MAX_PAGE_SIZE), minimumSeconds, limit)
+            rest -> readResource(resource, rest, Limits.MAX_PAGE_SIZE),
+            () -> !isPaged || deadline.isInFirstHalf(),
+            minimumSeconds,
+            limit)
         .searchWindow(window);
   }
 

@@ -135,7 +135,8 @@ public final class SnapshotOpener {
             () -> QuorumRead.createNonce(environment), dispatcher::execute)
         .thenCompose(
             nonce ->
-                deadline.startCall(
+                dispatcher.startStep(
+                    deadline,
                     new GroupTimeCall(
                         sessions, move.target(), nonce, TimestampProof.getDefaultInstance()),
                     Duration.ofNanos(Timing.STALL_NANOS)))
@@ -207,7 +208,8 @@ public final class SnapshotOpener {
     // The caller has not named such a terminal, so it cannot know that its addition is under way.
     BooleanSupplier expectsGrant =
         () -> ScanSegment.dependsOnMembership(selection) && isGranted(segment);
-    return deadline.startCall(new ScanCall(sessions, segment.group(), query, expectsGrant));
+    return dispatcher.startStep(
+        deadline, new ScanCall(sessions, segment.group(), query, expectsGrant));
   }
 
   private boolean isGranted(ScanSegment segment) {
@@ -222,7 +224,8 @@ public final class SnapshotOpener {
     return CompletableFuture.supplyAsync(
             () -> QuorumRead.createNonce(environment), dispatcher::execute)
         .thenCompose(
-            nonce -> deadline.startCall(new GroupTimeCall(sessions, group, nonce, minimum)));
+            nonce ->
+                dispatcher.startStep(deadline, new GroupTimeCall(sessions, group, nonce, minimum)));
   }
 
   /**

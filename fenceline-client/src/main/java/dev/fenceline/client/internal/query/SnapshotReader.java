@@ -108,8 +108,8 @@ final class SnapshotReader implements ReadSnapshot {
               .setStart(start)
               .setShardMapVersion(shardMapVersion)
               .build();
-      return deadline
-          .startCall(new ScanCall(sessions, segment.group(), query))
+      return dispatcher
+          .startStep(deadline, new ScanCall(sessions, segment.group(), query))
           .exceptionallyCompose(SnapshotReader::convertMoveFailure)
           .thenCompose(this::addPage);
     }
@@ -120,7 +120,11 @@ final class SnapshotReader implements ReadSnapshot {
       segmentIndex += page.hasNext() ? 0 : 1;
       boolean isLast = segmentIndex == segments.size();
       long maxByteCount = partialState == null ? TARGET_BYTES : MAX_BYTES;
-      if (!isLast && countRemainingResources() > 0 && byteCount < maxByteCount) {
+      // A timeout would discard the page. A selection that one scan could hold is never divided.
+      boolean isLate =
+          !deadline.isInFirstHalf()
+              && (page.hasNext() || itemsByResource.size() >= Limits.MAX_SCAN_RESOURCES);
+      if (!isLast && !isLate && countRemainingResources() > 0 && byteCount < maxByteCount) {
         return readPages();
       }
       if (partialState != null) {

@@ -48,7 +48,10 @@ final class FreeWindowSearchTest {
 
   private FreeWindowPage searchPage(TimeWindow window, long minimumSeconds, int limit) {
     return new FreeWindowSearch(
-            rest -> CompletableFuture.completedFuture(readLeases(rest)), minimumSeconds, limit)
+            rest -> CompletableFuture.completedFuture(readLeases(rest)),
+            () -> true,
+            minimumSeconds,
+            limit)
         .searchWindow(window)
         .join();
   }
