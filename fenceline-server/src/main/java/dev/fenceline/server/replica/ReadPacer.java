@@ -6,6 +6,8 @@ import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Query;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,7 +18,7 @@ import java.util.function.Predicate;
 
 /**
  * Limits the slow reads of all readers to a share of the event loop. After a slow read, the reads
- * of its flow wait in order, and such flows take turns. See
+ * of its flow wait in order, and such flows get equal time. See
  * journal/bug-history-reads-stall-group.md.
  */
 final class ReadPacer<T> {
@@ -41,12 +43,26 @@ final class ReadPacer<T> {
 
   private record DeferredRead<T>(T read, long arrivalNanos) {}
 
+  private static final class FlowQueue<T> {
+    final Deque<DeferredRead<T>> reads = new ArrayDeque<>();
+
+    /** The time of the flow's slow reads, from {@code servedNanos} at its start. */
+    long chargedNanos;
+
+    FlowQueue(long chargedNanos) {
+      this.chargedNanos = chargedNanos;
+    }
+  }
+
   private final Scheduler scheduler;
   private final Executor executor;
   private final Consumer<T> readRunner;
 
-  /** The paced flows, in the order in which they are served. An empty queue lasts one turn. */
-  private final LinkedHashMap<Flow, Deque<DeferredRead<T>>> queues = new LinkedHashMap<>();
+  /** The paced flows. The least charged one is served next. An empty queue lasts one turn. */
+  private final Map<Flow, FlowQueue<T>> queues = new LinkedHashMap<>();
+
+  /** The charge of the last flow that was served, before its turn. */
+  private long servedNanos;
 
   private long nextTurnNanos;
   private boolean isTurnScheduled;
@@ -65,10 +81,11 @@ final class ReadPacer<T> {
 
   /** Queues {@code read} if its flow is paced. Returns false if the caller may run it now. */
   boolean tryDeferRead(Flow flow, T read) throws RefusalException {
-    Deque<DeferredRead<T>> queue = queues.get(flow);
-    if (queue == null) {
+    FlowQueue<T> paced = queues.get(flow);
+    if (paced == null) {
       return false;
     }
+    Deque<DeferredRead<T>> queue = paced.reads;
     long nowNanos = scheduler.getMonotonicNanos();
     if (queue.size() >= MIN_REFUSING_COUNT
         && nowNanos - queue.element().arrivalNanos() > MAX_DELAY_NANOS) {
@@ -85,18 +102,21 @@ final class ReadPacer<T> {
   void recordRead(Flow flow, long durationNanos) {
     if (durationNanos >= MIN_SLOW_NANOS) {
       hasSlowRead = true;
-      queues.computeIfAbsent(flow, _ -> new ArrayDeque<>());
+      long chargedNanos = Math.min(durationNanos, MAX_CHARGED_NANOS);
+      queues.computeIfAbsent(flow, _ -> new FlowQueue<>(servedNanos)).chargedNanos += chargedNanos;
       long nowNanos = scheduler.getMonotonicNanos();
       nextTurnNanos =
           nowNanos
               + Math.max(0, nextTurnNanos - nowNanos)
-              + Math.min(durationNanos, MAX_CHARGED_NANOS) * (100 - CPU_PERCENT) / CPU_PERCENT;
+              + chargedNanos * (100 - CPU_PERCENT) / CPU_PERCENT;
       scheduleTurn();
     }
   }
 
   void removeReads(Predicate<T> condition) {
-    queues.values().forEach(queue -> queue.removeIf(deferred -> condition.test(deferred.read())));
+    queues
+        .values()
+        .forEach(queue -> queue.reads.removeIf(deferred -> condition.test(deferred.read())));
   }
 
   private void scheduleTurn() {
@@ -109,15 +129,17 @@ final class ReadPacer<T> {
   }
 
   private void runTurn() {
-    Map.Entry<Flow, Deque<DeferredRead<T>>> next = queues.firstEntry();
-    Deque<DeferredRead<T>> queue = next.getValue();
+    Map.Entry<Flow, FlowQueue<T>> next =
+        Collections.min(
+            queues.entrySet(), Comparator.comparingLong(entry -> entry.getValue().chargedNanos));
+    servedNanos = next.getValue().chargedNanos;
+    Deque<DeferredRead<T>> queue = next.getValue().reads;
     hasSlowRead = false;
     for (int count = 0; count < MAX_READS_PER_TURN && !hasSlowRead && !queue.isEmpty(); count++) {
       readRunner.accept(queue.remove().read());
     }
-    queues.remove(next.getKey());
-    if (hasSlowRead || !queue.isEmpty()) {
-      queues.put(next.getKey(), queue);
+    if (!hasSlowRead && queue.isEmpty()) {
+      queues.remove(next.getKey());
     }
     isTurnScheduled = false;
     scheduleTurn();

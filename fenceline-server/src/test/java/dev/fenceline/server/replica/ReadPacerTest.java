@@ -36,6 +36,17 @@ class ReadPacerTest {
   }
 
   @Test
+  void dividesTheShareByTimeBetweenShortAndLongReads() throws RefusalException {
+    Read longRead = addReads(0, Query.KindCase.HISTORY, SLOW_NANOS, 2_000);
+    Read shortRead = addReads(1, Query.KindCase.RESOURCE, SLOW_NANOS / 20, 4_000);
+
+    loop.runFor(10 * SECOND_NANOS);
+
+    assertThat(finishedReads.stream().filter(longRead::equals).count()).isBetween(99L, 102L);
+    assertThat(finishedReads.stream().filter(shortRead::equals).count()).isBetween(1_950L, 2_050L);
+  }
+
+  @Test
   void runsOtherReadsAtOnceAndRefusesAFlowWithAnOldBacklog() throws RefusalException {
     addReads(0, Query.KindCase.HISTORY, SLOW_NANOS, 1_000);
     loop.runFor(ReadPacer.MAX_DELAY_NANOS + SECOND_NANOS);

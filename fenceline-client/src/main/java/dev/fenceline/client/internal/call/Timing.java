@@ -108,6 +108,9 @@ public final class Timing {
   /** They end this long after the last sign of congestion, since commits follow a think time. */
   public static final long CONGESTION_NANOS = toNanos(2000);
 
+  /** After a backlog has been low for this time, only the admitted rate causes the refusals. */
+  public static final long MAX_LOW_BACKLOG_NANOS = toNanos(6000);
+
   /** The longest pause between attempts. It is well below {@code claim_lifetime_ms}. */
   public static final long MAX_BACKOFF_NANOS = toNanos(50);
 

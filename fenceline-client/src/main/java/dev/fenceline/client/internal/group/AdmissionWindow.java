@@ -51,9 +51,6 @@ public final class AdmissionWindow {
   /** The rate aims at half of the limit, so an overload keeps returning to this occupancy. */
   private static final double MIN_CONGESTED_OCCUPANCY = 0.4;
 
-  /** After this time below it, only the rate itself causes the refusals. */
-  private static final long MAX_LOW_OCCUPANCY_NANOS = 3 * Timing.CONGESTION_NANOS;
-
   public final LaunchPacer pacer = new LaunchPacer();
 
   private final CallAllowance allowance = new CallAllowance();
@@ -109,7 +106,7 @@ public final class AdmissionWindow {
     boolean hasExcessDemand = allowance.pollRefusal() && remainingCongestionNanos > 0;
     remainingCongestionNanos =
         isFallingBehind(backlog, hasQueue ? occupancy : 0, ageNanos)
-                || (hasQueue && hasExcessDemand && lowOccupancyNanos < MAX_LOW_OCCUPANCY_NANOS)
+                || (hasQueue && hasExcessDemand && lowOccupancyNanos < Timing.MAX_LOW_BACKLOG_NANOS)
             ? Timing.CONGESTION_NANOS
             : Math.max(0, remainingCongestionNanos - Timing.TICK_NANOS);
     boolean isStopped =
