@@ -20,6 +20,7 @@
 
 `StateExport` opens the backup as an engine does, and `ResourceRewind` undoes each resource's later versions and queued commits. A retained part comes along as a copy without a block, so that its compensation works and no repair repeats it.
 The pruned date comes along too, or a history of an older commit would get it reported as missing. A step of a zone move overwrites rows without a result, so the state is taken after the last one.
+I first omitted a zone that dropped blocks had overwritten, so the record's earlier commits in it were refused, after the signature. Such a resource now gets its version, and a state on which they repeat. No group serves that.
 No consumer applies the pages: one that has those blocks skips them, and any other gets `POSITION_PRUNED`, as it would have before the restore.
 That also ended the executors, at every start, as a model-run tester found. They follow a new history from its first block, and run no command from before a restore, so they skip the pages.
 

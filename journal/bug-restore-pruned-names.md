@@ -14,7 +14,8 @@
   A name has its commit's writes in the zone (`MovedParts`). The plan gives them to the source's mark, and a compensation reverses them beside any repair. It has no others, since the target's consumers may lack their terminals.
 - **Wrong guess:** that a compensation of moved effects never reaches the restored source. The scenario's zone returns, and the source refused it as lost.
 - **Bugs of this fix,** which a model-run tester found: the names of a cancelled move counted as moved effects, so a compensation refunded a fee twice. And a group with a missing part refused to reverse another group's part that had moved in. The mark now has the commit's timestamp, which tells where a resource was.
-  Tests: `takesNoMovedEffectFromACancelledMove`, `compensatesAPartThatHasMovedIntoAGroupWithAMissingOne`.
+  A part without a history also counted as moved by any later move, which blocked its compensation. Complete names now rule that out.
+  Tests: `callsNoPartMovedThatTheNamesOmit`, `takesNoMovedEffectFromACancelledMove`, `compensatesAPartThatHasMovedIntoAGroupWithAMissingOne`.
 - **Cost:** a commit in a moving zone adds its writes to the pages once more.
 - **Limit:** a source that is lost under version 4, before any name is copied.
 - **Test:** `MovedZoneRestoreTest.keepsAWinnerWhoseBlocksArePruned` and `keepsWhatACompensationNeedsOfTheMovedEffects`, `Version4MoveRestoreTest.copiesTheNamesOfAnEndedMoveAtTheUpgrade`, `ZoneRestoreScenarioTest.compensatesAPartThatOnlyTheTargetHas`.

@@ -5,7 +5,6 @@ import dev.fenceline.protocol.config.MembershipLog;
 import dev.fenceline.protocol.restore.MovedParts;
 import dev.fenceline.protocol.restore.RepairIds;
 import dev.fenceline.protocol.restore.Restores;
-import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.AttemptSettlement;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.DecisionState;
@@ -13,10 +12,10 @@ import dev.fenceline.protocol.wire.GroupPlan;
 import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.RecoveryPlan;
+import dev.fenceline.protocol.wire.WinnerPart;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -199,10 +198,7 @@ final class RecoveryPlanner {
               group,
               outcome.getCommitTimestamp()));
     } else if (!state.getIsPartMissing()) {
-      missing.addAllMovedSelectors(
-          MovedZones.listSelectors(log, group, outcome.getCommitTimestamp(), part));
-      findMovedEffects(decision, group, outcome.getCommitTimestamp())
-          .ifPresent(missing::setMovedEffects);
+      addMovedEffects(missing, decision, group, part);
       if (suspended.allowsRepairs()
           && outcome.getCommitTimestamp() > suspended.keptTimestamp()
           && !decision.key.getIsCompensation()) {
@@ -216,18 +212,23 @@ final class RecoveryPlanner {
         : missing;
   }
 
-  /**
-   * Returns nothing unless each move that may have copied effects of the part names its commits.
-   */
-  private Optional<Applied> findMovedEffects(
-      ScannedDecision decision, int group, long commitTimestamp) {
-    return MovedZones.hasUnnamedMove(scan.config().log(), scan.recovery(), group, commitTimestamp)
-        ? Optional.empty()
-        : MovedParts.mergeEffects(
-            decision.moveNames.stream()
-                .filter(name -> name.getPart().getGroup() == group)
-                .filter(name -> name.getCommitTimestamp() == commitTimestamp)
-                .toList());
+  /** If each later move names its commits, the names show what it has copied of the part. */
+  private void addMovedEffects(
+      MissingPart.Builder missing, ScannedDecision decision, int group, ByteString part) {
+    MembershipLog log = scan.config().log();
+    long timestamp = missing.getOutcome().getCommitTimestamp();
+    if (!MovedZones.hasUnnamedMove(log, scan.recovery(), group, timestamp)) {
+      List<WinnerPart> names =
+          decision.moveNames.stream()
+              .filter(name -> name.getPart().getGroup() == group)
+              .filter(name -> name.getCommitTimestamp() == timestamp)
+              .toList();
+      if (!scan.hasPrunedGroup() && names.stream().noneMatch(MovedParts::mayHaveMovedWrite)) {
+        return;
+      }
+      MovedParts.mergeEffects(names).ifPresent(missing::setMovedEffects);
+    }
+    missing.addAllMovedSelectors(MovedZones.listSelectors(log, group, timestamp, part));
   }
 
   /**

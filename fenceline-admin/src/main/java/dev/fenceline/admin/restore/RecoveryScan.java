@@ -19,12 +19,14 @@ import java.util.SortedMap;
  * @param suspendedGroups by group
  * @param decisions those that a restore may affect, in the order in which they were found
  * @param recovery the restores and the named moves, for the membership log
+ * @param hasPrunedGroup whether a group has pruned blocks that may name lost commits
  */
 record RecoveryScan(
     ClusterConfig config,
     SortedMap<Integer, SuspendedGroup> suspendedGroups,
     Map<DecisionKey, ScannedDecision> decisions,
-    RecoveryRecord recovery) {
+    RecoveryRecord recovery,
+    boolean hasPrunedGroup) {
   /**
    * A suspended group after it has reinstated its chain.
    *

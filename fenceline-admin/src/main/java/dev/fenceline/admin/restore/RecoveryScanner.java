@@ -102,12 +102,15 @@ final class RecoveryScanner {
     for (int group : sources.heads.keySet()) {
       sources.visitResults(group, (source, result) -> addResult(source, group, result));
     }
-    for (int group : sources.checkGroups()) {
+    Set<Integer> prunedGroups = sources.checkGroups();
+    for (int group : prunedGroups) {
       scanRetainedResults(group);
     }
     RecoveryRecord recovery = sources.describeRecovery(sources.checkMovedCommits(recordedMoveIds));
     sources.files.visitBranches(this::addBranch);
-    RecoveryScan scan = new RecoveryScan(config, describeSuspendedGroups(), decisions, recovery);
+    RecoveryScan scan =
+        new RecoveryScan(
+            config, describeSuspendedGroups(), decisions, recovery, !prunedGroups.isEmpty());
     readHomeStates();
     readPartStates(scan);
     undeclaredAttempts.reportUnknownOutcomes(scan, sources.report);

@@ -68,13 +68,15 @@ final class RecoverySession {
   ShardMap readShardMap() throws IOException {
     ShardMap shardMap = getConfig().getShardMap();
     ZoneMove open = shardMap.findOpenMove();
-    boolean isActivated =
-        open != null
-            && getLog().getProtocolVersion().usesEveryRestoreSource()
-            && !getLog().isExcluded(open.target())
-            && inspectZoneCopies(open.target()).getZoneCopiesList().stream()
-                .anyMatch(copy -> copy.getMoveId() == open.id() && copy.hasSeal());
-    return isActivated ? shardMap.withCompletedMove(open.id()) : shardMap;
+    if (open == null
+        || !getLog().getProtocolVersion().usesEveryRestoreSource()
+        || getLog().isExcluded(open.target())) {
+      return shardMap;
+    }
+    return inspectZoneCopies(open.target()).getZoneCopiesList().stream()
+            .anyMatch(copy -> copy.getMoveId() == open.id() && copy.hasSeal())
+        ? shardMap.withCompletedMove(open.id())
+        : shardMap;
   }
 
   int getRecoveryGeneration() {

@@ -97,6 +97,9 @@ class EngineCluster implements RecoveryAccess {
   /** So many blocks at the start of each record have only effects. */
   int legacyBlockCount;
 
+  /** The records have pruned the earlier blocks. */
+  long firstRetainedSequence;
+
   boolean isLedgerDown;
 
   /** The only shard was removed from its groups. */
@@ -412,8 +415,9 @@ class EngineCluster implements RecoveryAccess {
 
   LedgerRecordPage createPage(int group, List<BlockResults> record, LedgerRecordQuery query)
       throws IOException {
-    LedgerRecordPage.Builder page = LedgerRecordPage.newBuilder();
-    int sequence = (int) Math.max(1, query.getFromSequence());
+    LedgerRecordPage.Builder page =
+        LedgerRecordPage.newBuilder().setFirstRetainedSequence(firstRetainedSequence);
+    int sequence = (int) Math.max(Math.max(1, firstRetainedSequence), query.getFromSequence());
     for (; sequence <= record.size() && page.getEntriesCount() < PAGE_BLOCK_COUNT; sequence++) {
       BlockResults block = record.get(sequence - 1);
       LedgerEntry.Builder entry = page.addEntriesBuilder().setSequence(sequence);

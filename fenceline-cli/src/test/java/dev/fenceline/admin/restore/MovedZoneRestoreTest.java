@@ -180,6 +180,23 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
   }
 
   @Test
+  void callsNoPartMovedThatTheNamesOmit() throws IOException {
+    Planner.Run run =
+        requireCommit(
+            planner.commitEffects(
+                2, false, new Effect.PostLedgerLine(otherZone + "/account", 1, 0, "")));
+    moveZone(0, 1);
+    restoreGroup(0, 1);
+
+    resumeGroups(List.of());
+
+    // Without a repair in this answer, a compensation fails.
+    Answer answer =
+        cluster.groups.get(0).readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()));
+    assertThat(answer.getAppliedEffects().hasRepair()).isTrue();
+  }
+
+  @Test
   void takesNoMovedEffectFromACancelledMove() throws IOException {
     Planner.Run run =
         commitInOtherZone(
@@ -210,7 +227,7 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
     moveZone(0, 1);
     Effect reversal =
         new Effect.PostLedgerLine(ZONE + "/account", -1, Effect.PostLedgerLine.NO_MINIMUM, "");
-    planner.routing = access.getConfig();
+    planner.routing = access.getConfig().getShardMap();
 
     planner.startAttempt(
         Restores.getCompensation(run.getDecision()), false, List.of(List.of(reversal)));

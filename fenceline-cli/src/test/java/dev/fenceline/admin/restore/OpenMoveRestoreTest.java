@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores group 2 while group 1 already serves the zone of a move that is still open. */
 class OpenMoveRestoreTest extends MovedZoneTestBase {
@@ -72,6 +73,28 @@ class OpenMoveRestoreTest extends MovedZoneTestBase {
     resumeGroups(saveHistory(run));
 
     assertThat(repairParts(saveHistory(run))).containsExactly(PartStatus.State.COMPENSATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A repair is one part, and its group does not serve the zone",
+      withExceptions = AssertionError.class)
+  void repairsAPartThatTheTargetOfACancelledMoveHadCommitted() throws IOException {
+    planner.deliverMessages(_ -> true);
+    planner.routing = access.getConfig().getShardMap().listRoutings().getLast();
+    Planner.Run lost =
+        requireCommit(planner.commitEffects(1, false, createLine(0), Planner.createLease(1, 0)));
+    restoreGroup(0, 1);
+    restoreGroup(1, 1);
+    cluster.acceptRestores(directory, saveHistory(lost));
+
+    List<PartStatus.State> states = repairParts(saveHistory(lost));
+
+    if (!states.contains(PartStatus.State.INFEASIBLE)
+        && !states.contains(PartStatus.State.REPAIRED)) {
+      throw new IllegalStateException("no repair was tried: states=" + states);
+    }
+    assertThat(states).doesNotContain(PartStatus.State.INFEASIBLE);
   }
 
   /** A restore of both groups loses the activation, and cancels the move. */

@@ -9,7 +9,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.ParsedAttempt;
 import dev.fenceline.protocol.batch.VoteTally;
 import dev.fenceline.protocol.certificate.VoteCertificates;
-import dev.fenceline.protocol.config.ClusterConfig;
+import dev.fenceline.protocol.config.ShardMap;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.restore.Restores;
@@ -74,11 +74,11 @@ final class Planner {
   long decisionAgeSeconds;
 
   /** Maps the effects of later attempts to groups. */
-  ClusterConfig routing;
+  ShardMap routing;
 
   Planner(EngineCluster cluster) {
     this.cluster = cluster;
-    routing = cluster.config;
+    routing = cluster.config.getShardMap();
   }
 
   static Effect createLine(int group) {

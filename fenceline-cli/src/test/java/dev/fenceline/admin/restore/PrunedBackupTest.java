@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.protocol.ProtocolVersion;
+import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.DecisionOutcome;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -167,6 +170,36 @@ class PrunedBackupTest extends MovedZoneTestBase {
         .returns(1L, ResourceAnswer::getVersion);
     assertThat(cluster.groups.get(0).readOutcome(moved.getDecision()).getKind())
         .isEqualTo(OutcomeKind.COMMITTED);
+  }
+
+  /** The record starts after the earlier restore point, and has the commit before the move. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsARecordedCommitInAZoneThatTheBackupHasOverwritten(boolean returnsZone)
+      throws IOException {
+    commitEffects(Planner.createLine(0), Planner.createLease(0, start));
+    cluster.pruneBlocks();
+    int keptSequence = getSequence(0);
+    commitEffects(
+        new Effect.PostLedgerLine(ZONE + "/account", 10, 11, ""),
+        new Effect.ReleaseLease(BERTH, start, "vessel"));
+    ZoneMove move = moveZone(0, 1);
+    if (returnsZone) {
+      moveZone(1, 0);
+    } else {
+      purgeCopy(move);
+    }
+    cluster.backups.add(cluster.storeCheckpoint(0).getBackup());
+    cluster.recordBlocks(0);
+    restoreGroup(0, keptSequence);
+    acceptOrThrow(WAIVER_IDS);
+    cluster.recordBlocks(0);
+    cluster.firstRetainedSequence = keptSequence + 1;
+
+    restartEmpty(WAIVER_IDS, List.of());
+
+    assertThat(readResource(returnsZone ? 0 : 1, ZONE + "/account").getResource().getBalance())
+        .isEqualTo(11);
   }
 
   @Test

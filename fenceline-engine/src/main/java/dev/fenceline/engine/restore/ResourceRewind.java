@@ -10,6 +10,7 @@ import dev.fenceline.protocol.effect.EffectCursor;
 import dev.fenceline.protocol.effect.PartCodec;
 import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.StoredWindow;
+import dev.fenceline.protocol.wire.VersionGap;
 import dev.fenceline.protocol.wire.ZoneLease;
 import dev.fenceline.protocol.wire.ZoneResource;
 import java.util.ArrayList;
@@ -39,19 +40,36 @@ final class ResourceRewind {
 
   private final Set<Long> laterVoidedOrigins = new HashSet<>();
 
-  /** Requires that the group retains the results of all later versions. */
-  ResourceRewind(GroupState state, Resource resource, long version) {
+  /**
+   * Requires that the group retains the results of all later versions.
+   *
+   * @param isOverwritten whether the zone has left since, and its state is gone. The records then
+   *     have only a state on which those results can be repeated, and which no group serves.
+   */
+  ResourceRewind(GroupState state, Resource resource, long version, boolean isOverwritten) {
     this.state = state;
     this.resource = resource;
     header =
         ZoneResource.newBuilder()
             .setResource(resource.getName())
             .setVersion(version)
-            .setBalance(VisibleState.readBalance(resource));
-    for (long later = version + 1; later <= resource.version; later++) {
+            .setBalance(isOverwritten ? Long.MAX_VALUE / 2 : VisibleState.readBalance(resource));
+    VersionGap gap = resource.history.findGap(version + 1);
+    long lastVersion = gap == null ? resource.version : gap.getFirstVersion() - 1;
+    for (long later = version + 1; later <= lastVersion; later++) {
       long location = resource.history.listLocations(later, 1).getLong(0);
       undoResult(state.outbox.readApplied(location).applied());
     }
+    if (!isOverwritten) {
+      addCommittedState();
+    }
+    earlierWindows.values().stream()
+        .filter(window -> !window.getIsDeleted())
+        .sorted(Comparator.comparingLong(ZoneLease::getStart).thenComparingLong(ZoneLease::getEnd))
+        .forEach(header::addBlockedWindows);
+  }
+
+  private void addCommittedState() {
     for (ResolvedEffect effect : VisibleState.listQueuedEffects(resource, state.backlog)) {
       undoLeaseEffect(
           effect.operation,
@@ -65,15 +83,6 @@ final class ResourceRewind {
           List.of(window.getStart(), window.getEnd()),
           createLease(window.getStart(), window.getEnd(), "", window.getOrigin()).build());
     }
-    earlierWindows.values().stream()
-        .filter(window -> !window.getIsDeleted())
-        .sorted(Comparator.comparingLong(ZoneLease::getStart).thenComparingLong(ZoneLease::getEnd))
-        .forEach(header::addBlockedWindows);
-  }
-
-  /** Returns the state at the version, in at least one record. */
-  List<ZoneResource> listRecords() {
-    List<ZoneResource> records = new ArrayList<>(List.of(header.build()));
     Calendar calendar = resource.calendar;
     for (long time = Long.MIN_VALUE; calendar != null && calendar.seekLease(time); ) {
       time = calendar.getEnd();
@@ -82,6 +91,11 @@ final class ResourceRewind {
           createLease(calendar.getStart(), time, calendar.getHolder(), calendar.getOrigin())
               .build());
     }
+  }
+
+  /** Returns the state at the version, in at least one record. */
+  List<ZoneResource> listRecords() {
+    List<ZoneResource> records = new ArrayList<>(List.of(header.build()));
     earlierLeases.values().stream()
         .filter(lease -> !lease.getIsDeleted())
         .gather(Gatherers.windowFixed(MAX_ENTRIES_PER_RECORD))

@@ -130,21 +130,22 @@ public final class StateExport {
     return state.resources.listing.listNames(new byte[0], afterName, ROWS_PER_READ);
   }
 
-  /** The acceptance imports such a zone from the move's pages. */
+  /** Returns whether an import or a purge has replaced the state that the block had left. */
   private boolean isOverwritten(Resource resource) {
     return state.ownership.getShardMap().listMoves(resource.getName()).reversed().stream()
-        .filter(move -> move.target() == state.group && getRow(move).hasClearCursor())
+        .filter(move -> getRow(move).hasClearCursor())
         .limit(1)
         .anyMatch(move -> !isActivated(move.id()));
   }
 
   private void addResource(Resource resource, Pages pages) throws IOException {
     long version = resource.history.findFirstVersion(sequence) - 1;
-    if (version == 0 || isOverwritten(resource)) {
+    boolean isOverwritten = isOverwritten(resource);
+    if (version == 0 || (isOverwritten && version == resource.version)) {
       return;
     }
-    var rewind = new ResourceRewind(state, resource, version);
-    for (ZoneResource record : rewind.listRecords()) {
+    for (ZoneResource record :
+        new ResourceRewind(state, resource, version, isOverwritten).listRecords()) {
       pages.records.getCopiedBuilder().addResources(record);
       pages.countBytes(record.getSerializedSize());
     }

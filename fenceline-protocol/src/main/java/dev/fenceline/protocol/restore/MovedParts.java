@@ -74,6 +74,13 @@ public final class MovedParts {
         : Optional.empty();
   }
 
+  /** Returns false if only the commit's home is in the zone. */
+  public static boolean mayHaveMovedWrite(WinnerPart name) {
+    return name.getDecision().getIsCompensation()
+        || !name.getMoved().getApplied().getPart().isEmpty()
+        || name.getMoved().getOtherResourcesCount() > 0;
+  }
+
   private static List<String> listResources(List<Write> writes) {
     return writes.stream().map(write -> write.effect().resource()).distinct().toList();
   }
