@@ -60,7 +60,7 @@ final class ParserFuzzTest {
           "\"start_exact\":\"1\",",
           "99999999999999999999");
 
-  private record Target(String sample, int maxLength, Consumer<String> parser) {}
+  record Target(String sample, int maxLength, Consumer<String> parser) {}
 
   static Stream<Named<Target>> listTargets() {
     String hash = "ab".repeat(32);
