@@ -52,6 +52,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each group also runs without a cache, on a file that has no move, and is often rebuilt. */
 class ZoneMoveTest {
@@ -154,6 +155,43 @@ class ZoneMoveTest {
     assertThat(runStep(moves.getTarget(), moves.createStep().setInspect(true)).getByteCount())
         .isLessThan(byteCount * 21 / 10);
     assertThat(names.stream().map(cluster.getGroup(1)::readResource)).isEqualTo(expected);
+  }
+
+  @Test
+  void copiesTheBlockedWindowsOf1024ChangingResourcesAtMostTwice() {
+    assertThat(measureCopyGrowth(1024)).isLessThan(2.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A move marks 1,024 resources, and repeats the others' windows with each change",
+      withExceptions = AssertionError.class)
+  void copiesTheBlockedWindowsOf1536ChangingResourcesAtMostTwice() {
+    assertThat(measureCopyGrowth(1536)).isLessThan(2.1);
+  }
+
+  /** Returns the bytes of a move with 5 changes of each resource, divided by those of its scan. */
+  private double measureCopyGrowth(int resourceCount) {
+    List<String> names = IntStream.range(0, resourceCount).mapToObj(index -> BERTH + index).toList();
+    for (String name : names) {
+      cluster.commitEffects(
+          LongStream.range(1L << 40, (1L << 40) + 32)
+              .mapToObj(start -> new Effect.BlockResource(name, start, start + 1))
+              .toArray(Effect[]::new));
+    }
+    moves.startMove(ZONE, 0, 1);
+    moves.copyPages();
+    long byteCount = runStep(moves.getSource(), moves.createStep().setInspect(true)).getByteCount();
+    for (int index = 0; index < 5 * resourceCount; index += 128) {
+      int offset = index % resourceCount;
+      cluster.commitEffects(
+          names.subList(offset, offset + 128).stream()
+              .map(name -> postLine(name, 1))
+              .toArray(Effect[]::new));
+    }
+    moves.finishMove();
+    return runStep(moves.getTarget(), moves.createStep().setInspect(true)).getByteCount()
+        / (double) byteCount;
   }
 
   @Test

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that lacks a membership change. T01 has the groups 0 and 1, and T02 2 and 3. */
 final class WatchedGroupsTest {
@@ -360,6 +361,19 @@ final class WatchedGroupsTest {
     assertThat(groups.pollNewGroups()).isEmpty();
     assertThat(resolveCursor("T01", "0:9,1:9@5").join().groups()).containsExactly(0, 1);
     assertMissingGroups("T01", "0:9@5", "[1]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A snapshot's cursor does not say which terminals the snapshot knew",
+      withExceptions = AssertionError.class)
+  void refusesAPrefixThatSelectsATerminalAddedBeforeTheSnapshot() throws IOException {
+    createCluster("T01", "T02");
+    var terminal = TerminalAddition.newBuilder().setName("T01b").addGroups(2).addCoordinators(0);
+    applyChange(MembershipChange.newBuilder().setTerminal(terminal));
+
+    // The cursor is that of a later snapshot of "T01/".
+    assertMissingGroups("T01", "0:9,1:9@5", "[2]");
   }
 
   @Test
