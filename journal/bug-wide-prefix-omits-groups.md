@@ -13,4 +13,6 @@ The check now follows only the moves that can hold the prefix, and `followsEvery
 The check also ended a watch of `T0` once a new terminal in another group matched it, where 0.3.0 went on. A cursor does not say which terminals its snapshot knew, so a part of a name is now checked only against the original terminals.
 Following the new terminal instead was rejected: its group's clock was never raised to the snapshot's timestamp, so the filter could drop its first commits.
 
+**Open.** A terminal that was added *before* the snapshot is thus omitted silently too, as a model-run reviewer noted. `WatchedGroupsTest.refusesAPrefixThatSelectsATerminalAddedBeforeTheSnapshot` is expected to fail.
+
 **Tests.** `WatchedGroupsTest.continuesTheStreamOfASnapshotWhosePrefixGainsAnotherGroup`, `WatchedGroupsTest.refusesAPrefixThatIsWiderThanTheCursorOfASnapshot` and the two after it, and `MovedZoneClientScenarioTest.endsAWatchWhosePrefixIsWiderThanItsSnapshot`.

@@ -10,7 +10,7 @@ Found by a model-run tester: with 512 resources of 128 blocked windows each, abo
 
 **Rejected.** A flag for "windows unchanged" needs no marks. But a consumer written for 0.3.0 replaces the windows with each record, and would silently lose them. With the marks, a resource's last record is complete.
 
-**Limit.** 1,024 resources are marked at once, so that a freeze can copy them. Further ones repeat their windows as before.
+**Limit.** 1,024 resources are marked at once, so that a freeze can copy them. Further ones repeat their windows as before: with 5 changes of each of 1,536, a move copies 3.0 times the bytes of its scan. `ZoneMoveTest.copiesTheBlockedWindowsOf1536ChangingResourcesAtMostTwice` is expected to fail.
 
 **Tests.** `BusyZoneMoveTest`, `ZoneMoveTest.copiesBlockedWindowsOnceForManyChangesAndSealsOnlyAfterThem`.
 The expected failure could not have passed with any format of pages: each page took a second, as long as a whole freeze. Now a page takes 100 ms in a freeze.

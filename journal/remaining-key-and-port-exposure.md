@@ -7,7 +7,7 @@ A model collected these from the manual. None had been reproduced as an attack.
 | A gateway with `--listen` and no certificate took tokens in plain text. | Fixed: it refuses to start, unless `--allow-plain-http` says that the network is encrypted. | `InitCommandTest.refusesAGatewayWithoutTlsOnAnExternalAddress` |
 | Swap and core dumps kept erased keys. | Fixed for the shipped units (`MemorySwapMax=0`, `LimitCORE=0`), and the JVM writes no core dump. The units were not run. | none |
 | `replace-host --keep-keys` leaves valid keys on the old host. | Reduced: the command names the rotations, and `cluster health` fails until each is done. | `InitCommandTest.replacementHostGetsKeysButNoData` |
-| Metrics ports have no authentication. | Open. | `MonitoringServerTest.refusesAScrapeWithoutCredentials`, expected to fail |
+| Metrics ports have no authentication. | [Fixed later](bug-open-metrics-ports.md). | `MonitoringServerTest` |
 
 ## Why these are not closed
 

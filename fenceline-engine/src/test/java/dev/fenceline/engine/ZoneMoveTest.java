@@ -172,7 +172,8 @@ class ZoneMoveTest {
 
   /** Returns the bytes of a move with 5 changes of each resource, divided by those of its scan. */
   private double measureCopyGrowth(int resourceCount) {
-    List<String> names = IntStream.range(0, resourceCount).mapToObj(index -> BERTH + index).toList();
+    List<String> names =
+        IntStream.range(0, resourceCount).mapToObj(index -> BERTH + index).toList();
     for (String name : names) {
       cluster.commitEffects(
           LongStream.range(1L << 40, (1L << 40) + 32)
