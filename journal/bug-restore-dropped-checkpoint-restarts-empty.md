@@ -23,6 +23,7 @@ The pruned date comes along too, or a history of an older commit would get it re
 I first omitted a zone that dropped blocks had overwritten, so the record's earlier commits in it were refused, after the signature. Such a resource now gets its version, and a state on which they repeat. No group serves that.
 No consumer applies the pages: one that has those blocks skips them, and any other gets `POSITION_PRUNED`, as it would have before the restore.
 That also ended the executors, at every start, as a model-run tester found. They follow a new history from its first block, and run no command from before a restore, so they skip the pages.
+A replaced shard asked only whether block 1 exists, and then stopped in the same way. It now copies the state if the membership log has such an empty restart.
 
 **Cost.** The acceptance reads the backup's state 4 times, and all leases of one resource at once. Its time on a large state is not measured. As in any restore from one backup, no signature covers the rows.
 

@@ -6,6 +6,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.config.ClusterDirectory;
 import dev.fenceline.protocol.file.DurableFiles;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.transport.NettyNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,7 +95,9 @@ public final class ReplacedShard {
           return true;
         }
         if (Collections.frequency(answers, false) >= Quorums.QUORUM) {
-          return false;
+          // The replicas have sent their membership changes before their answers.
+          return Restores.mayHaveImportedState(
+              node.getEnvironment().membership().getConfig().log().listRestores(group));
         }
         String problem =
             "only %d replicas of group=%d have told whether its first block is pruned"

@@ -7,6 +7,7 @@ import dev.fenceline.client.stream.StateCopier;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.restore.Restores;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.DecisionOutcome;
 import dev.fenceline.protocol.wire.HistoryAnswer;
@@ -79,8 +80,11 @@ class PrunedBackupTest extends MovedZoneTestBase {
     cluster.pruneBlocks();
     dropCheckpoint(getSequence(0));
 
+    assertThat(Restores.mayHaveImportedState(cluster.getLog().listRestores(0))).isFalse();
+
     assertThat(restartEmpty(WAIVER_IDS, saveHistory(pruned)).missingNames()).isEmpty();
 
+    assertThat(Restores.mayHaveImportedState(cluster.getLog().listRestores(0))).isTrue();
     assertThat(readBalance(0)).isOne();
   }
 

@@ -61,6 +61,16 @@ public final class Restores {
     return restoreCount == 0 ? Restore.getDefaultInstance() : receipt.getRestores(restoreCount - 1);
   }
 
+  /**
+   * Returns whether a group with these signed restores may have effects that are in none of its
+   * blocks, because it has restarted empty and imported a backup's state.
+   */
+  public static boolean mayHaveImportedState(List<Restore> restores) {
+    return restores.stream()
+        .dropWhile(restore -> restore.getKeptSequence() == 0)
+        .anyMatch(restore -> restore.getKeptSequence() == 0);
+  }
+
   /** Returns whether {@code restore} discarded the block with this epoch and sequence. */
   public static boolean isLost(Restore restore, long epoch, long sequence) {
     return epoch < restore.getRestartEpoch() && sequence > restore.getKeptSequence();
