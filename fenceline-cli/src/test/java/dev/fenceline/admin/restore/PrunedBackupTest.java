@@ -114,7 +114,7 @@ class PrunedBackupTest extends MovedZoneTestBase {
   @Test
   void continuesAnInterruptedImportOfSeveralPages() throws IOException {
     for (int index = 0; index < 20; index++) {
-      long first = start + 200 * index;
+      long first = start + 200L * index;
       commitEffects(
           LongStream.range(0, 100)
               .mapToObj(
@@ -198,7 +198,7 @@ class PrunedBackupTest extends MovedZoneTestBase {
     restoreGroup(0, keptSequence);
     acceptOrThrow(WAIVER_IDS);
     cluster.recordBlocks(0);
-    cluster.firstRetainedSequence = keptSequence + 1;
+    cluster.firstRetainedSequence = keptSequence + 1L;
 
     restartEmpty(WAIVER_IDS, List.of());
 
