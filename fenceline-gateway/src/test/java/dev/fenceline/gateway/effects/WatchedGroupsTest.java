@@ -104,14 +104,14 @@ final class WatchedGroupsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "T09/, now, no terminal matches",
-    "T02/, now, no grant",
-    "T02/quay/, start, no grant",
-    "T01/, now, shares group=0",
-    "T01/, start, shares group=0"
+    "T09/, now, 400, no terminal matches",
+    "T02/, now, 403, no grant",
+    "T02/quay/, start, 403, no grant",
+    "T01/, now, 403, shares group=0",
+    "T01/, start, 403, shares group=0"
   })
-  void refusesAPrefixOnceItsConfigurationIsCurrent(String prefix, String text, String message)
-      throws IOException {
+  void refusesAPrefixOnceItsConfigurationIsCurrent(
+      String prefix, String text, int status, String message) throws IOException {
     createCluster("T01");
     applyChange(
         MembershipChange.newBuilder()
@@ -123,6 +123,8 @@ final class WatchedGroupsTest {
     barrier.complete(null);
 
     assertThatThrownBy(cursor::join).hasMessageContaining(message);
+    assertThat(Problem.fromFailure(cursor.exceptionNow()).formatJson().get("status").asInt())
+        .isEqualTo(status);
   }
 
   private CompletableFuture<Cursor> resolveCursor(String prefix, String text) {
