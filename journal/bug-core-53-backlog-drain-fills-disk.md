@@ -52,4 +52,6 @@ RocksDB's own `max_allowed_space_usage` was rejected on paper, because it also f
 
 **Cost.** `DISK_FULL` can start up to about 1 GiB earlier. While compactions are postponed, reads slow down and pruning frees nothing.
 
+**Partly undone.** The postponement [kept disks full](bug-postponed-compaction-keeps-disk-full.md), and is removed. The estimate still counts against admission.
+
 The scripts of the runs on processes, for this bug and for [review/250](bug-review-250-snapshot-download-fills-disk.md), are lost, so they were not rerun on the final code.

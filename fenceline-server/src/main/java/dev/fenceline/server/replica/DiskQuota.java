@@ -53,6 +53,11 @@ final class DiskQuota {
     return isExceeded(sender, false) && excessBytes.getOrDefault(sender, 0L) > spareBytes;
   }
 
+  boolean isExceededByAnyCoordinator() {
+    refreshUsageIfDue();
+    return !usageBytes.isEmpty();
+  }
+
   void recordBatch(Principal sender, long byteCount) {
     if (isExceeded(sender, false)) {
       excessBytes.merge(sender, byteCount, Long::sum);

@@ -73,6 +73,11 @@ final class DiskReserve {
     return space.isNearlyFull() || quota.isExceeded(sender, false);
   }
 
+  /** Each limit that refuses commits must count here, since only pruning lifts it. */
+  boolean needsPruningBlocks() {
+    return space.needsPruningBlocks() || quota.isExceededByAnyCoordinator();
+  }
+
   void onBlockCommitted(CommittedBlock block) {
     boolean isCritical = space.isCritical();
     if (!isCritical) {

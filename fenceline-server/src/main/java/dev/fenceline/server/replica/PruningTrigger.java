@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a nearly full replica requests a block. Its group may refuse every commit, and only
- * blocks advance retention, and cause the checkpoints and flushes that free pruned files.
+ * Decides when a replica that is short of disk space requests a block. It may refuse every commit,
+ * and only blocks advance retention, and cause the checkpoints and flushes that free pruned files.
  */
 final class PruningTrigger {
   /** A consumer acknowledges after 1,024 maintenance blocks, so 4 times in a retention period. */
@@ -23,13 +23,13 @@ final class PruningTrigger {
   /** A consumer that is further behind has stopped, or causes blocks by its acknowledgements. */
   private static final int MAX_CONSUMER_LAG_BLOCKS = 2048;
 
-  private final GroupDiskSpace space;
+  private final DiskReserve diskReserve;
   private final long intervalNanos;
   private long lastSequence = -1;
   private long intervalStartNanos;
 
-  PruningTrigger(ClusterConfig config, GroupDiskSpace space) {
-    this.space = space;
+  PruningTrigger(ClusterConfig config, DiskReserve diskReserve) {
+    this.diskReserve = diskReserve;
     long intervalMs =
         Math.min(
             config.getSetting(Setting.RETENTION_SECONDS) * 1000 / BLOCKS_PER_RETENTION,
@@ -50,7 +50,7 @@ final class PruningTrigger {
       return false;
     }
     intervalStartNanos = nowNanos;
-    if (!space.needsPruningBlocks()
+    if (!diskReserve.needsPruningBlocks()
         || engine.getPruningPausedAtSequence() != 0
         || engine.getLastReceipt().getIsSuspended()) {
       return false;

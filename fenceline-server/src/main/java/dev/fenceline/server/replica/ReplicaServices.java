@@ -149,7 +149,7 @@ final class ReplicaServices {
             resultSubscriber,
             verifier,
             forkDetector,
-            diskSpace);
+            diskReserve);
     relayService = new RelayService(environment, consensus, onRelayedFrame);
     statusService =
         new StatusService(

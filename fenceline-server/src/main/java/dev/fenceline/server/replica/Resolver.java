@@ -128,7 +128,7 @@ final class Resolver {
       ResultSubscriber subscriber,
       CertificateVerifier verifier,
       ForkDetector forkDetector,
-      GroupDiskSpace diskSpace) {
+      DiskReserve diskReserve) {
     this.environment = environment;
     this.self = environment.keyring().getPrincipal();
     this.consensus = consensus;
@@ -141,7 +141,7 @@ final class Resolver {
     this.lastRoundNanos = environment.scheduler().getMonotonicNanos();
     this.takeoverNanos = lastRoundNanos;
     this.timeReporter = new TimeReporter(self.index(), submitService, lastRoundNanos);
-    this.pruningTrigger = new PruningTrigger(environment.config(), diskSpace);
+    this.pruningTrigger = new PruningTrigger(environment.config(), diskReserve);
   }
 
   void onTick(long nowNanos) {

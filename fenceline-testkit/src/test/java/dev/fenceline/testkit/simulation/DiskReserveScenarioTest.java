@@ -366,6 +366,28 @@ final class DiskReserveScenarioTest {
     assertThat(runCommit(1)).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
   }
 
+  @Test
+  void prunesWithoutRequestsWhileACoordinatorIsAboveItsQuota() {
+    scenario = createShortRetentionScenario();
+    fillDisksFromCoordinator1();
+    // The free space stays above the reserve, so no replica is nearly full.
+    setFreeDiskBytes(RESERVE_BYTES + CAPACITY_BYTES / 32);
+    scenario.cluster.runFor(Duration.ofSeconds(2));
+    assertDiskFull(runCommit(1));
+
+    for (int minute = 0; runCommit(1).isCompletedExceptionally(); minute++) {
+      assertThat(minute).isLessThan(25);
+      scenario.cluster.runFor(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void namesTheQuotaInARefusal() {
+    fillDisksFromCoordinator1();
+
+    assertThat(runCommit(1).exceptionNow()).hasMessageContaining("has used its quota");
+  }
+
   private void fillDisksFromCoordinator1() {
     offerCommits(0, 400);
   }

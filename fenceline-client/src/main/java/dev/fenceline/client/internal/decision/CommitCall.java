@@ -371,7 +371,9 @@ final class CommitCall extends PendingCall<Outcome>
       return;
     }
     String message =
-        "the disks of group=%d are nearly full".formatted(launches.get(0).launcher.session.group);
+        ("this coordinator has used its quota of the disks of group=%d,"
+                + " or its share of min_free_disk_bytes if they are nearly full")
+            .formatted(launches.get(0).launcher.session.group);
     failUnlessDecided(new FencelineException(FencelineException.Code.DISK_FULL, message));
   }
 

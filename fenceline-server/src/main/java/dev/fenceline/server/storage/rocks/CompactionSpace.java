@@ -4,22 +4,18 @@ import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.LevelMetaData;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 
 /**
- * Postpones a column family's compactions while their tables would not fit on the disk, since each
- * writes its output before it frees its input. RocksDB stalls no write meanwhile.
+ * Estimates the space of a column family's largest compaction, which writes its output before it
+ * frees its input. The estimate includes pruned rows, so it must never delay a compaction.
  */
 final class CompactionSpace {
   private final RocksDB rocks;
   private final ColumnFamilyHandle family;
   private final boolean rewritesLowerLevels;
-
-  /** A {@link Database} opens without compactions. */
-  private boolean isPostponed = true;
 
   /**
    * @param rewritesLowerLevels false if keys ascend, so that only the tombstones of pruning overlap
@@ -31,20 +27,8 @@ final class CompactionSpace {
     this.rewritesLowerLevels = rewritesLowerLevels;
   }
 
-  /** Applies to the compactions that start later, and returns the space that the largest needs. */
-  long limitCompactions(long freeBytes) throws RocksDBException {
-    long byteCount = estimateOutputBytes();
-    if (isPostponed != (byteCount > freeBytes)) {
-      isPostponed = !isPostponed;
-      rocks.setOptions(
-          family,
-          MutableColumnFamilyOptions.builder().setDisableAutoCompactions(isPostponed).build());
-    }
-    return byteCount;
-  }
-
   /** Counts the memtables twice, for their flush and as an input. */
-  private long estimateOutputBytes() throws RocksDBException {
+  long estimateOutputBytes() throws RocksDBException {
     List<LevelMetaData> levels = rocks.getColumnFamilyMetaData(family).levels();
     int baseLevel = (int) rocks.getLongProperty(family, "rocksdb.base-level");
     long byteCount = sumBytes(levels.getFirst().files()) + sumBytes(levels.get(baseLevel).files());

@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
@@ -46,7 +44,6 @@ final class Database {
 
   private final Path path;
   private final DBOptions databaseOptions;
-  private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
   private final RocksDB rocks;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final BlobCollection blobCollection;
@@ -69,14 +66,9 @@ final class Database {
   Database(Path path, RocksOptions options, boolean isNew) throws RocksDBException {
     this.path = path;
     databaseOptions = options.createDatabaseOptions(isNew);
-    for (ColumnFamilyDescriptor shared : options.listColumnFamilies()) {
-      descriptors.add(
-          new ColumnFamilyDescriptor(
-              shared.getName(),
-              new ColumnFamilyOptions(shared.getOptions()).setDisableAutoCompactions(true)));
-    }
     try {
-      rocks = RocksDB.open(databaseOptions, path.toString(), descriptors, families);
+      rocks =
+          RocksDB.open(databaseOptions, path.toString(), options.listColumnFamilies(), families);
     } catch (RocksDBException exception) {
       closeOptions();
       throw exception;
@@ -85,12 +77,6 @@ final class Database {
     outboxMerging = new OutboxMerging(rocks, families.get(1));
     stateCompactions = new CompactionSpace(rocks, families.getFirst(), true);
     outboxCompactions = new CompactionSpace(rocks, families.get(1), false);
-    try {
-      limitTableCompactions(path.toFile().getUsableSpace());
-    } catch (RocksDBException exception) {
-      closeHandles();
-      throw exception;
-    }
   }
 
   Path getPath() {
@@ -224,12 +210,14 @@ final class Database {
   }
 
   /**
-   * Fits later compactions into {@code freeBytes}, and returns the space that their tables need.
-   * Until the first call they copy no blob values.
+   * Fits the blob values that later compactions copy into {@code freeBytes}, and returns the space
+   * that their tables need. Until the first call they copy no blob values.
    */
   synchronized long limitCompactions(long freeBytes, long pendingWriteBytes) {
     try {
-      long tableBytes = limitTableCompactions(freeBytes);
+      // One compaction runs at a time.
+      long tableBytes =
+          Math.max(stateCompactions.estimateOutputBytes(), outboxCompactions.estimateOutputBytes());
       // The other half is for concurrent writes.
       blobCollection.limitOutputBytes((freeBytes - pendingWriteBytes - tableBytes) / 2);
       return tableBytes;
@@ -245,13 +233,6 @@ final class Database {
     } catch (RocksDBException exception) {
       throw reportFailure("clone", exception);
     }
-  }
-
-  /** One compaction runs at a time. */
-  private long limitTableCompactions(long freeBytes) throws RocksDBException {
-    return Math.max(
-        stateCompactions.limitCompactions(freeBytes),
-        outboxCompactions.limitCompactions(freeBytes));
   }
 
   private void flushMemtables(boolean awaitsFlush) {
@@ -313,7 +294,6 @@ final class Database {
     latestResults.close();
     writeOptions.close();
     databaseOptions.close();
-    descriptors.forEach(descriptor -> descriptor.getOptions().close());
   }
 
   StorageException reportFailure(String operation, RocksDBException cause) {

@@ -93,10 +93,9 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private long lastFlushNanos = System.nanoTime();
   private long freeSpaceDeadlineNanos = System.nanoTime();
   private volatile long pendingWriteBytes;
-  private volatile long compactionBytes;
 
-  /** The database may have postponed one when it opened. */
-  private volatile boolean isCompactionPostponed = true;
+  /** 0 until the first estimate. */
+  private volatile long compactionBytes;
 
   private boolean isNearlyFull;
 
@@ -311,7 +310,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     if (nowNanos - freeSpaceDeadlineNanos >= 0) {
       freeSpaceDeadlineNanos = nowNanos + FREE_SPACE_INTERVAL_NANOS;
       isNearlyFull = getAvailableDiskBytes() < options.minFreeDiskBytes;
-      if (isNearlyFull || isCompactionPostponed) {
+      if (isNearlyFull || compactionBytes == 0) {
         // No flush may follow, and space may have been added or a compaction may have ended.
         checkpointThread.execute(this::limitCompactions);
       }
@@ -396,9 +395,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   }
 
   private void limitCompactions() {
-    long freeBytes = getFreeDiskBytes();
-    compactionBytes = database.limitCompactions(freeBytes, pendingWriteBytes);
-    isCompactionPostponed = compactionBytes > freeBytes;
+    compactionBytes = database.limitCompactions(getFreeDiskBytes(), pendingWriteBytes);
   }
 
   private void flushDatabase() {

@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,7 +27,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RocksStateStoreTest {
   private static final long NO_TIMED_FLUSH = Long.MAX_VALUE;
@@ -380,34 +379,60 @@ class RocksStateStoreTest {
 
   @Test
   void copiesNoBlobsWithoutAvailableSpace() throws IOException {
-    assertThat(measureCompactionOutputBytes(Long.MAX_VALUE / 2, 4096, ".blob")).isZero();
+    assertThat(measureCompactionOutputBytes(FREE_DISK_BYTES, Long.MAX_VALUE / 2, 4096, ".blob"))
+        .isZero();
   }
 
   /** Each blob file has 4 MiB, so 2 would fit in all of the available space. */
   @Test
   void copiesBlobsIntoHalfOfTheAvailableSpace() throws IOException {
-    assertThat(measureCompactionOutputBytes(FREE_DISK_BYTES - (12 << 20), 4096, ".blob"))
+    assertThat(
+            measureCompactionOutputBytes(
+                FREE_DISK_BYTES, FREE_DISK_BYTES - (12 << 20), 4096, ".blob"))
         .isBetween(4L << 20, 6L << 20);
   }
 
   @Test
   void copiesTheOldestQuarterOfTheBlobFilesWithAmpleSpace() throws IOException {
-    assertThat(measureCompactionOutputBytes(0, 4096, ".blob")).isBetween(8L << 20, 9L << 20);
+    assertThat(measureCompactionOutputBytes(FREE_DISK_BYTES, 0, 4096, ".blob"))
+        .isBetween(8L << 20, 9L << 20);
   }
 
-  /** 48 tables would stop all writes if RocksDB counted them. */
   @Test
-  void postponesACompactionUntilItsTablesFitOnTheDisk() throws IOException {
-    AtomicLong freeBytes = new AtomicLong(MIN_FREE_BYTES);
-    try (RocksStateStore store = openStore(freeBytes::get)) {
-      storeTables(store, 50, 1000);
-      List<Path> inputTables = findFiles(path, ".sst");
-      assertThat(inputTables).hasSize(50);
+  @ExpectedToFail(
+      value = "A compaction rewrites its tables, even if another writer has taken their space",
+      withExceptions = AssertionError.class)
+  void compactsTablesWithinTheFreeSpace() throws IOException {
+    assertThat(measureCompactionOutputBytes(MIN_FREE_BYTES, 0, 1000, ".sst"))
+        .isLessThanOrEqualTo(MIN_FREE_BYTES);
+  }
 
-      freeBytes.set(FREE_DISK_BYTES);
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> !store.isNearlyFull() && inputTables.stream().noneMatch(Files::exists));
+  /** The pruned rows of each column family are larger than the free space. */
+  @ParameterizedTest
+  @ValueSource(bytes = {StateReader.OUTBOX_SPACE, StateReader.PROOF_SPACE})
+  void deletesPrunedTablesThatExceedTheFreeSpace(byte space) throws IOException {
+    try (RocksStateStore store = openStore(() -> MIN_FREE_BYTES)) {
+      Checkpoint rows = new Checkpoint(1);
+      for (int index = 0; index < 10_000; index++) {
+        byte[] key = StateReader.createSequenceKey(space, index);
+        rows.addChange(writer -> writer.put(key, StorageFixture.createRandomBytes(1000)));
+      }
+      store.storeCheckpoint(rows, StateStore.View::close);
+      store.flushCheckpoints();
+      assertThat(measureStateBytes()).isGreaterThan(2 * MIN_FREE_BYTES);
+
+      byte[] firstKey = StateReader.createSequenceKey(space, 0);
+      for (int sequence = 2; sequence <= 30; sequence++) {
+        byte[] key = StateReader.createSequenceKey(space, 10_000 + sequence);
+        Checkpoint pruning = new Checkpoint(sequence);
+        pruning.addChange(writer -> writer.deleteRange(firstKey, key));
+        pruning.addChange(writer -> writer.put(key, new byte[1]));
+        store.storeCheckpoint(pruning, StateStore.View::close);
+        store.flushCheckpoints();
+        fixture.runUntil(() -> true);
+      }
+
+      await().ignoreExceptions().until(() -> measureStateBytes() < MIN_FREE_BYTES);
     }
   }
 
@@ -524,9 +549,9 @@ class RocksStateStoreTest {
   }
 
   /** A compaction deletes its input only when its output is complete. */
-  private long measureCompactionOutputBytes(long pendingWriteBytes, int valueBytes, String suffix)
-      throws IOException {
-    try (RocksStateStore store = openStore(() -> FREE_DISK_BYTES)) {
+  private long measureCompactionOutputBytes(
+      long freeBytes, long pendingWriteBytes, int valueBytes, String suffix) throws IOException {
+    try (RocksStateStore store = openStore(() -> freeBytes)) {
       storeTables(store, 11, valueBytes);
       List<Path> inputTables = findFiles(path, ".sst");
       List<Path> inputFiles = findFiles(path, suffix);
