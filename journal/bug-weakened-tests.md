@@ -46,3 +46,12 @@ A directed test does not show that *random seeds* find a bug, so a review by a m
 The fifth, `read-after-snapshot`, passed 5,265 `catch_up` seeds on `cd20924c`. On `0b11b380` it failed 2 of about 1,360, and at first 8 of 2,000. The cause of that decline is unknown.
 
 The peak runs at 300/s in CI, since 2,000/s takes the whole machine for 17 minutes. It no longer runs `fenceline train`, which would change the jars' directory under the other jobs.
+
+| peak at 300/s, on shared CPUs | load average | first 10 s | overall | last 10 s |
+| --- | --- | --- | --- | --- |
+| 12 CPUs | 60 to 160 | 288 | 153 | 303 |
+| 12 CPUs | 76 to 179 | 278 | 113 | 307 |
+| 16 CPUs, beside a compilation and other tests | about 160 | **13** | 142 | 302 |
+| the same build and CPUs | 35 to 150 | 284 | 172 | 300 |
+
+The third run failed `achieved_rate`. Its commits took 2 s from the first 10 decisions a second, with no leader change, which points to cold JVMs without CPU time. So the check needs CPUs of its own, as in CI.
