@@ -10,9 +10,9 @@ An outdated reader would refuse a valid cursor after a move that has emptied a g
 The first fix required every group of the terminal. A model-run tester showed that a move of `T09/yard-1` then ended a watch of `T09/quay-`, and that `now` could follow a source outside its selection.
 The check now follows only the moves that can hold the prefix, and `followsEverySelectedZoneThroughRandomMoves` tries random moves with each kind of prefix.
 
-The check also ended a watch of `T0` once a new terminal in another group matched it, where 0.3.0 went on. A cursor does not say which terminals its snapshot knew, so a part of a name is now checked only against the original terminals.
+The check also ends a watch of `T0` once a new terminal in another group matched it, where 0.3.0 went on. A cursor does not say which terminals its snapshot knew, so exempting the added terminals omitted their effects silently again. That was tried, and undone.
 Following the new terminal instead was rejected: its group's clock was never raised to the snapshot's timestamp, so the filter could drop its first commits.
 
 **Open.** A terminal that was added *before* the snapshot is thus omitted silently too, as a model-run reviewer noted. `WatchedGroupsTest.refusesAPrefixThatSelectsATerminalAddedBeforeTheSnapshot` is expected to fail.
 
-**Tests.** `WatchedGroupsTest.continuesTheStreamOfASnapshotWhosePrefixGainsAnotherGroup`, `WatchedGroupsTest.refusesAPrefixThatIsWiderThanTheCursorOfASnapshot` and the two after it, and `MovedZoneClientScenarioTest.endsAWatchWhosePrefixIsWiderThanItsSnapshot`.
+**Tests.** `WatchedGroupsTest.endsTheStreamOfASnapshotWhosePrefixGainsAnotherGroup`, `WatchedGroupsTest.refusesAPrefixThatIsWiderThanTheCursorOfASnapshot` and the two after it, and `MovedZoneClientScenarioTest.endsAWatchWhosePrefixIsWiderThanItsSnapshot`.

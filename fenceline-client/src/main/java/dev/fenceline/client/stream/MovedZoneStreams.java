@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /** The rules by which a reader of several groups follows a zone from one stream to another. */
 public final class MovedZoneStreams {
@@ -88,24 +87,17 @@ public final class MovedZoneStreams {
 
   /**
    * Throws {@link UncoveredPrefixException} if a group that {@code cursor} lacks can have an effect
-   * with {@code prefix} after its snapshot. An empty prefix selects only the cursor's groups. A
-   * part of a name does the same for the added terminals, since any of them may follow the
-   * snapshot.
+   * with {@code prefix} after its snapshot. An empty prefix selects only the cursor's groups.
    */
   public static void checkCoverage(
       ClusterConfig config, Principal reader, SnapshotCursor cursor, String prefix) {
     if (prefix.isEmpty()) {
       return;
     }
-    Set<String> addedTerminals =
-        config.log().listChangesAfter(0).stream()
-            .map(change -> MembershipLog.parseChange(change).getTerminal().getName())
-            .collect(Collectors.toSet());
     Set<Integer> missingGroups = new TreeSet<>();
     for (String terminal : config.terminals().keySet()) {
       if ((reader.role() != Principal.Role.COORDINATOR || config.isGranted(reader, terminal))
-          && ((terminal.startsWith(prefix) && !addedTerminals.contains(terminal))
-              || (prefix + "/").startsWith(terminal + "/"))) {
+          && (terminal.startsWith(prefix) || prefix.startsWith(terminal + "/"))) {
         missingGroups.addAll(collectOwnersAtSnapshot(config, cursor, terminal, prefix));
       }
     }

@@ -41,7 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that lacks a membership change. T01 has the groups 0 and 1, and T02 2 and 3. */
 final class WatchedGroupsTest {
@@ -353,22 +352,19 @@ final class WatchedGroupsTest {
   }
 
   @Test
-  void continuesTheStreamOfASnapshotWhosePrefixGainsAnotherGroup() throws IOException {
+  void endsTheStreamOfASnapshotWhosePrefixGainsAnotherGroup() throws IOException {
     createCluster("T01", "T02");
     WatchedGroups groups = selectGroups("T01");
     groups.parseCursor("0:1,1:1@5");
     var terminal = TerminalAddition.newBuilder().setName("T01b").addGroups(2).addCoordinators(0);
     applyChange(MembershipChange.newBuilder().setTerminal(terminal));
 
-    assertThat(groups.pollNewGroups()).isEmpty();
-    assertThat(resolveCursor("T01", "0:9,1:9@5").join().groups()).containsExactly(0, 1);
-    assertMissingGroups("T01", "0:9@5", "[1]");
+    assertThatIllegalArgumentException()
+        .isThrownBy(groups::pollNewGroups)
+        .withMessageContaining("also selects the groups [2]");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A snapshot's cursor does not say which terminals the snapshot knew",
-      withExceptions = AssertionError.class)
   void refusesAPrefixThatSelectsATerminalAddedBeforeTheSnapshot() throws IOException {
     createCluster("T01", "T02");
     var terminal = TerminalAddition.newBuilder().setName("T01b").addGroups(2).addCoordinators(0);
