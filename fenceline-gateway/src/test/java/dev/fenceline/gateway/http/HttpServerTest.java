@@ -148,7 +148,11 @@ class HttpServerTest {
 
   @Test
   void endsTheCallOfAClientThatHasGone() throws IOException {
-    sendText("GET /tracked HTTP/1.1\r\n\r\n").close();
+    Socket socket = sendText("GET /tracked HTTP/1.1\r\n\r\n");
+    // A connection that ends before its request is read starts no call.
+    await().until(() -> pendingResponse.getNumberOfDependents() > 0);
+
+    socket.close();
 
     await().until(pendingResponse::isCompletedExceptionally);
   }
