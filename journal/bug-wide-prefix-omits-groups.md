@@ -13,6 +13,4 @@ The check now follows only the moves that can hold the prefix, and `followsEvery
 The check also ends a watch of `T0` once a new terminal in another group matched it, where 0.3.0 went on. A cursor does not say which terminals its snapshot knew, so exempting the added terminals omitted their effects silently again. That was tried, and undone.
 Following the new terminal instead was rejected: its group's clock was never raised to the snapshot's timestamp, so the filter could drop its first commits.
 
-**Open.** A terminal that was added *before* the snapshot is thus omitted silently too, as a model-run reviewer noted. `WatchedGroupsTest.refusesAPrefixThatSelectsATerminalAddedBeforeTheSnapshot` is expected to fail.
-
 **Tests.** `WatchedGroupsTest.endsTheStreamOfASnapshotWhosePrefixGainsAnotherGroup`, `WatchedGroupsTest.refusesAPrefixThatIsWiderThanTheCursorOfASnapshot` and the two after it, and `MovedZoneClientScenarioTest.endsAWatchWhosePrefixIsWiderThanItsSnapshot`.
