@@ -20,6 +20,9 @@ A model-run tester broke [the named claims](bug-named-claims-outlast-their-retur
 
 The cost is one more write of a command's row for an unfiltered executor.
 
+Another model-run tester then found two gaps. A backlog from before `member add` went to the ledger once the old filter narrowed, so a consumer now joins at the slowest filtered state
+(`SharedConsumerTest.keepsABacklogFromBeforeANewConsumerPendingWhileTheFilterNarrows`). And a start on any other resource hid the wait for a claim, so that wait has its own time.
+
 **Not fixed.**
 
 - A widened filter can still overtake the other's backlog. Restarting each filtered instance at the slowest state would end that, but it would read and claim a day of commands again whenever another executor has been down for a day.

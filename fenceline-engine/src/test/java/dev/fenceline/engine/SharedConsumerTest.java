@@ -596,6 +596,21 @@ final class SharedConsumerTest {
     assertThat(takeOver(3, createFiltered(3)).getInheritedCursor()).isLessThan(commandCursor);
   }
 
+  @Test
+  void keepsABacklogFromBeforeANewConsumerPendingWhileTheFilterNarrows() {
+    addApplications(2);
+    takeOver(2, createFiltered(2));
+    DecisionKey command = commitCommand();
+    long commandCursor = CommandCursors.createBlockEnd(getSequence());
+    addApplications(3);
+
+    takeOver(2, createFiltered(2));
+    advance(2, createFiltered(2), /* finishes= */ true);
+
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+    assertThat(takeOver(3, createFiltered(3)).getInheritedCursor()).isLessThan(commandCursor);
+  }
+
   @Nested
   final class BusyExecutor {
     /** The active instance advances between each two polls of consumer 2. */

@@ -41,7 +41,7 @@ final class EpochClaims {
   private long appliedRevision = -1;
   private long appliedCursor = -1;
   private boolean isLimitReached;
-  private @Nullable String contestedResource;
+  private @Nullable Entry contestedCommand;
 
   /** {@code takeover} is the first state of the epoch. */
   EpochClaims(CommandQueue queue, ReportQueue reports, FailoverState takeover) {
@@ -60,9 +60,9 @@ final class EpochClaims {
     return isLimitReached;
   }
 
-  /** Returns a resource whose next command another shared consumer has claimed, or null. */
-  @Nullable String findContestedResource() {
-    return contestedResource;
+  /** Returns the first command that waits for the claim of another shared consumer, or null. */
+  @Nullable Entry findContestedCommand() {
+    return contestedCommand;
   }
 
   /** Marks the commands that {@code state} grants, and gives up those that may have started. */
@@ -71,7 +71,7 @@ final class EpochClaims {
       return;
     }
     appliedRevision = state.getRevision();
-    contestedResource = null;
+    contestedCommand = null;
     appliedCursor = queue.getDeliveredCursor();
     Set<Long> returnedCursors = Set.copyOf(state.getReturnedCursorsList());
     Set<String> returnedResources = new HashSet<>();
@@ -82,7 +82,7 @@ final class EpochClaims {
       String resource = entry.command.resource();
       if (returnedCursors.contains(entry.cursor)) {
         returnedResources.add(resource);
-        contestedResource = entry.isNamed ? resource : contestedResource;
+        contestedCommand = contestedCommand == null && entry.isNamed ? entry : contestedCommand;
       }
       if (inheritedReturns.contains(entry.cursor)) {
         inheritedResources.add(resource);

@@ -83,6 +83,11 @@ final class GroupExecutor {
   private long retryTimeMs;
   private long commandStartTimeMs;
 
+  /** The first command that waits for another shared consumer's claim, and since when. */
+  private CommandQueue.@Nullable Entry contestedCommand;
+
+  private long contestStartTimeMs;
+
   /** Whether the last own result follows the end of the last subscription. */
   private boolean isStateCurrent;
 
@@ -356,6 +361,10 @@ final class GroupExecutor {
       claims = new EpochClaims(queue, reports, state);
     }
     claims.applyState(state);
+    if (!Objects.equals(contestedCommand, claims.findContestedCommand())) {
+      contestedCommand = claims.findContestedCommand();
+      contestStartTimeMs = role.getTimeMs();
+    }
     if (isClosing && hasScope(state)) {
       return;
     }
@@ -437,7 +446,8 @@ final class GroupExecutor {
             || (queue.hasZoneMoveAfter(state.getFinishedCursor())
                 && update.getFinishedCursor() > state.getFinishedCursor())
             || changesClaims
-            || (active.findContestedResource() != null && hasRecentStart())
+            || (contestedCommand != null
+                && role.getTimeMs() - contestStartTimeMs < STALL_TIMEOUT_MS)
             || (hasCommands && queue.entries.getFirst().cursor <= update.getFinishedCursor());
     return isDue ? update : null;
   }
@@ -539,7 +549,7 @@ final class GroupExecutor {
     }
     if (claims != null
         && !busyResources.isEmpty()
-        && !hasRecentStart()
+        && role.getTimeMs() - commandStartTimeMs >= STALL_TIMEOUT_MS
         && (claims.isLimitReached() || queue.isFull())) {
       return Optional.of(
           "%s commands run or wait on resources such as %s, so no later one starts"
@@ -549,16 +559,14 @@ final class GroupExecutor {
                       : queue.entries.size(),
                   Collections.min(busyResources)));
     }
-    if (claims != null && claims.findContestedResource() != null && !hasRecentStart()) {
+    if (claims != null
+        && contestedCommand != null
+        && role.getTimeMs() - contestStartTimeMs >= STALL_TIMEOUT_MS) {
       return Optional.of(
           "another shared consumer's filter selects %s too, and its claim is unfinished; it needs a running instance"
-              .formatted(claims.findContestedResource()));
+              .formatted(contestedCommand.command.resource()));
     }
     return Optional.ofNullable(subscription).flatMap(current -> current.getStatus().stallCause());
-  }
-
-  private boolean hasRecentStart() {
-    return role.getTimeMs() - commandStartTimeMs < STALL_TIMEOUT_MS;
   }
 
   private static FencingToken createToken(FailoverState state) {

@@ -57,13 +57,13 @@ final class Applications {
     return config == null ? !listConsumers().isEmpty() : config.getHasHadApplication();
   }
 
-  /** Records that the current block adds {@code consumer} to the group. */
-  void recordJoin(int consumer) {
+  /** Records that {@code consumer} joins, and gets the commands after {@code precedingSequence}. */
+  void recordJoin(int consumer, long precedingSequence) {
     joins.put(
         consumer,
         ConsumerJoin.newBuilder()
             .setConsumer(consumer)
-            .setPrecedingSequence(group.sequence - 1)
+            .setPrecedingSequence(precedingSequence)
             .build());
   }
 

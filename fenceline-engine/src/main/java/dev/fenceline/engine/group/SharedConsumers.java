@@ -150,7 +150,8 @@ public final class SharedConsumers {
   /** Records that the current block adds {@code consumer} to the group, or removes it. */
   void recordMembership(int consumer, boolean isAdded) {
     if (isAdded) {
-      applications.recordJoin(consumer);
+      // It may take over resources on which a filtered executor has a backlog.
+      applications.recordJoin(consumer, findFilteredSequence().orElse(group.sequence - 1));
     } else {
       applications.recordRemoval(consumer);
     }
@@ -170,6 +171,14 @@ public final class SharedConsumers {
       holds.addReconciliation(change.getCommandReconciliation());
       isRowChanged = true;
     }
+  }
+
+  /** Returns the last block that every filtered executor has finished, unless it is pruned. */
+  private Optional<Long> findFilteredSequence() {
+    return findSlowestApplication()
+        .filter(slowest -> slowest.getScope() == CommandScope.SCOPE_FILTERED)
+        .map(slowest -> CommandCursors.getCoveredSequence(slowest.getFinishedCursor()))
+        .filter(finished -> finished >= group.retention.getPrunedSequence());
   }
 
   /** Returns the application's shared consumer with the lowest finished cursor. */
@@ -476,10 +485,7 @@ public final class SharedConsumers {
       // Names keep it from repeating what the others have claimed, and from overtaking the rest.
       long joinedSequence = sequence;
       sequence =
-          findSlowestApplication()
-              .filter(slowest -> slowest.getScope() == CommandScope.SCOPE_FILTERED)
-              .map(slowest -> CommandCursors.getCoveredSequence(slowest.getFinishedCursor()))
-              .filter(finished -> finished >= group.retention.getPrunedSequence())
+          findFilteredSequence()
               .map(finished -> Math.max(finished, applications.findSubscriberSequence()))
               .filter(finished -> finished < joinedSequence)
               .orElse(joinedSequence);

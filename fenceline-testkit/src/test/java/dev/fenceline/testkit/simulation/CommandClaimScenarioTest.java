@@ -264,7 +264,10 @@ final class CommandClaimScenarioTest {
     lost.kill();
     first = startInstance(1, OPTIONS.withResourceFilter(_ -> true));
 
-    cluster.runFor(TAKEOVER_TIMEOUT);
+    for (int count = 0; count < 5; count++) {
+      commitCommands("idle", 1);
+      cluster.runFor(Duration.ofSeconds(2));
+    }
 
     assertThat(readStall(first, 0)).contains("another shared consumer", "/slow");
     long blockCount = cluster.getMonitor().getState().getBlockCount();
