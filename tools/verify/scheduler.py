@@ -34,7 +34,7 @@ class Scheduler:
         return self.log_directory / f"{job.name}.log"
 
     def run_jobs(self, jobs: list[Job]) -> Iterator[Result]:
-        """Yields each job's result as it ends. Earlier jobs have priority."""
+        """Yields each job's result as it ends. The first job that fits starts next."""
         pending = list(jobs)
         running: dict[Future[Result], range] = {}
         verdicts: dict[str | None, bool] = {None: True}
@@ -43,7 +43,7 @@ class Scheduler:
                 for job in [job for job in pending if verdicts.get(job.prerequisite)]:
                     indexes = self.find_free_indexes(job.core_count, list(running.values()))
                     if indexes is None:
-                        break
+                        continue
                     pending.remove(job)
                     running[executor.submit(self.run_job, job, indexes)] = indexes
                 if not running:

@@ -46,6 +46,17 @@ class VerifyTest(unittest.TestCase):
             ["10000-21383\n", "21384-32767\n"],
         )
 
+    def test_starts_a_small_job_while_a_large_one_waits(self) -> None:
+        fifo = self.directory / "fifo"
+        os.mkfifo(fifo)
+        jobs = [
+            Job("reader", ("timeout", "60", "cat", str(fifo)), 1),
+            Job("large", ("true",), 2),
+            Job("writer", ("timeout", "60", "tee", str(fifo)), 1),
+        ]
+        scheduler = Scheduler([min(os.sched_getaffinity(0))] * 2, self.directory)
+        self.assertEqual([result.is_passed for result in scheduler.run_jobs(jobs)], [True] * 3)
+
     def test_selects_a_listed_job_with_its_prerequisite(self) -> None:
         self.write_stage("1-build", "# verify: cores=8")
         self.write_stage("2-unit", "# verify: after=build jobs=listed\nprintf 'a 2\\nb 4\\n'")
