@@ -60,11 +60,15 @@ class BenchIT {
       cluster.startWithoutGateway();
       // The distributed run comes first, so that the trace's timing meets compiled code.
       runTwoShares();
-      runSuccessfully("bench merge --directory ROOT/cluster --report ROOT/merged ROOT/r0 ROOT/r1");
+      runSuccessfully(
+          "bench merge --directory ROOT/cluster --window all=0:60 --report ROOT/merged ROOT/r0 ROOT/r1");
       JsonNode merged = readReport("merged");
       assertThat(merged.path("decision_count")).isEqualTo(merged.at("/reference/decision_count"));
       assertThat(merged.at("/delivery_latency_ms/p50").isNumber()).isTrue();
       assertThat(merged.at("/hot/committed").asLong()).isPositive();
+      assertThat(merged.at("/windows/all/not_hot_delivery_latency_ms/count").asLong())
+          .isPositive()
+          .isLessThan(merged.at("/windows/all/delivery_latency_ms/count").asLong());
       runSuccessfully("check --directory ROOT/cluster --history ROOT/h0.gz --history ROOT/h1.gz");
 
       runSuccessfully(

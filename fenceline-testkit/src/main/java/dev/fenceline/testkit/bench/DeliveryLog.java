@@ -32,6 +32,7 @@ final class DeliveryLog {
   private final LongArrayList choiceNanos = new LongArrayList();
   private final IntArrayList coordinators = new IntArrayList();
   private final BitSet skippedIndexes = new BitSet();
+  private final BitSet hotIndexes = new BitSet();
   private final IntArrayList missingGroupCounts = new IntArrayList();
 
   /** For each group, the commits whose delivery in it has not been seen. */
@@ -71,7 +72,7 @@ final class DeliveryLog {
           missingGroupCounts.getInt(index) == 0
               ? (deliveredMicros[index] - choiceMicros) * 1000
               : LatencyHistogram.INFINITE;
-      run.measurements().recordLatency(restorePlan(index), Figures.Series.DELIVERY, nanos);
+      run.measurements().recordDelivery(restorePlan(index), nanos);
     }
   }
 
@@ -137,6 +138,7 @@ final class DeliveryLog {
   }
 
   private void addEntry(PlannedDecision plan, long branchIdPrefix, int groupCount) {
+    hotIndexes.set(branchIdPrefixes.size(), plan.category() == PlannedDecision.Category.HOT);
     branchIdPrefixes.add(branchIdPrefix);
     launchNanos.add(plan.firstLaunchNanos());
     choiceNanos.add(plan.getChoiceNanos());
@@ -155,7 +157,7 @@ final class DeliveryLog {
         "",
         PlannedDecision.Action.COMMIT,
         List.of(),
-        PlannedDecision.Category.ORDINARY,
+        hotIndexes.get(index) ? PlannedDecision.Category.HOT : PlannedDecision.Category.ORDINARY,
         launch,
         1);
   }

@@ -38,6 +38,8 @@ public final class Figures {
     NOT_HOT,
     LAUNCH,
     DELIVERY,
+    /** The part of DELIVERY that is not for a hot resource, in a run that has one. */
+    NOT_HOT_DELIVERY,
     READ,
     HOT_READ,
     /** From a refused call's scheduled time to its refusal. */

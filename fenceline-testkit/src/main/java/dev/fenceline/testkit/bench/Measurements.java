@@ -104,8 +104,19 @@ public final class Measurements {
   }
 
   synchronized void recordLatency(PlannedDecision decision, Series series, long nanos) {
+    updateScopes(decision, false, figures -> figures.recordLatency(series, nanos));
+  }
+
+  synchronized void recordDelivery(PlannedDecision decision, long nanos) {
     updateScopes(
-        decision, series == Series.DELIVERY, figures -> figures.recordLatency(series, nanos));
+        decision,
+        true,
+        figures -> {
+          figures.recordLatency(Series.DELIVERY, nanos);
+          if (!hotResources.isEmpty() && decision.category() != Category.HOT) {
+            figures.recordLatency(Series.NOT_HOT_DELIVERY, nanos);
+          }
+        });
   }
 
   /** Counts an event of {@code decision}, in the timeline at {@code nowNanos}. */

@@ -117,7 +117,10 @@ public final class Report {
             roundValue((double) figures.getCount(Counter.COMPLETED_COMMITS) / seconds))
         .put("fenced_reruns", figures.getCount(Counter.FENCED_RERUNS))
         .<ObjectNode>set("commit_latency_ms", formatCommitLatency(figures))
-        .set("delivery_latency_ms", formatLatency(figures.getLatency(Series.DELIVERY)));
+        .<ObjectNode>set("delivery_latency_ms", formatLatency(figures.getLatency(Series.DELIVERY)))
+        .set(
+            "not_hot_delivery_latency_ms",
+            formatLatency(figures.getLatency(Series.NOT_HOT_DELIVERY)));
   }
 
   private static ObjectNode formatTimeline(Measurements measurements) {

@@ -78,7 +78,7 @@ class ReportTest {
       long latency = (long) (15 * MILLISECOND * Math.exp(random.nextGaussian() / 2));
       measurements.recordChoice(plan, 0, nanos);
       measurements.recordCommitCall(plan, 0, random.nextBoolean(), REJECTED, nanos + latency);
-      measurements.recordLatency(plan, Figures.Series.DELIVERY, 2 * latency);
+      measurements.recordDelivery(plan, 2 * latency);
       measurements.recordDisposition(plan, Counter.COMMITTED, 1);
     }
     copyThroughFile(measurements);
