@@ -23,7 +23,6 @@
 
 /* Commits are numbered from 1, and a cursor is a commit's number. */
 byte head, crane_of[COMMIT_COUNT + 1], claimant_of[COMMIT_COUNT + 1];
-bool is_skipped[COMMIT_COUNT + 1];
 
 /* The group. Under ALL, it has only state 0. */
 byte scope = NONE, declared[2], change_count;
@@ -42,6 +41,13 @@ byte last_token[2];
 #define PASSED_CURSOR \
   (scope != ALL && (declared[0] == NONE || declared[1] == NONE) -> 0 : LOWEST_CURSOR)
 
+/* The ledger answers for what had passed at the first admission, which here is nothing. */
+#ifdef FORGET_PENDING
+#define LEDGER_CURSOR PASSED_CURSOR
+#else
+#define LEDGER_CURSOR 0
+#endif
+
 inline start_command(k) {
   assert(!may_have_started[k]);
   may_have_started[k] = true
@@ -57,9 +63,6 @@ inline create_state(s) {
 }
 
 inline replace_states(i, new_scope) {
-#ifndef FORGET_PENDING
-  for (k : PASSED_CURSOR + 1 .. head) { is_skipped[k] = true }
-#endif
 #ifdef MERGE_AT_HIGHEST_CURSOR
   first_cursor = MAX(cursor[0], cursor[1]);
 #else
@@ -154,7 +157,7 @@ end:
   :: atomic {
        for (k : 1 .. PASSED_CURSOR) {
          assert(may_have_started[k] || declared[crane_of[k]] == REVOKED ||
-                (is_skipped[k] && !must_start[k]))
+                (k > LEDGER_CURSOR && !must_start[k]))
        }
        k = 0 }
   od

@@ -28,6 +28,7 @@ import dev.fenceline.protocol.wire.ZoneMoveStatus;
 import dev.fenceline.protocol.wire.ZoneSeal;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -108,12 +109,12 @@ final class SharedConsumerTest {
     addApplications(2, 3);
     takeOver(2, createFiltered(2));
     DecisionKey claimed = commitCommand();
-    long claimedCursor = claimCommand(2, createFiltered(2), claimed).getClaimedCursor();
+    claimCommand(2, createFiltered(2), claimed);
 
     assertWaitsFor(2, 3, createUnfiltered(3));
     revokeConsumer(2);
 
-    assertThat(takeOver(3, createUnfiltered(3)).getReplacedCursor()).isEqualTo(claimedCursor);
+    assertThat(takeOver(3, createUnfiltered(3)).getScope()).isEqualTo(CommandScope.SCOPE_ALL);
     assertThat(claimCommand(3, createUnfiltered(3), claimed).getDeniedCursorsCount()).isOne();
   }
 
@@ -253,10 +254,28 @@ final class SharedConsumerTest {
         .isLessThan(CommandCursors.createCursor(commandSequence, 0));
     assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
     advance(3, createFiltered(3), /* finishes= */ true);
-    assertThat(lookUp(command)).isEqualTo(LEDGER_STATE);
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_UNKNOWN);
   }
 
-  /** The successor was a member all along, so no join follows the finished cursor. */
+  @Test
+  void keepsTheLedgersAnswerForACommandThatAFilterHasPassedUnderVersion4() {
+    createCluster(ProtocolVersion.V4);
+    addApplications(2);
+    takeOver(2, createUndeclared(2));
+    DecisionKey earlier = commitCommand();
+    advance(2, createUndeclared(2), /* finishes= */ true);
+    getGroup().acknowledgeBlocks(2);
+    assertThat(lookUp(earlier)).isEqualTo(LEDGER_STATE);
+    switchVersion();
+    DecisionKey later = commitCommand();
+
+    takeOver(2, createFiltered(2));
+    advance(2, createFiltered(2), /* finishes= */ true);
+
+    assertThat(lookUp(earlier)).isEqualTo(LEDGER_STATE);
+    assertThat(lookUp(later)).isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
   @Test
   void keepsACommandPendingThatWasQueuedBeyondTheRetention() {
     DecisionKey queued = queueCommandBeyondRetention(1, () -> takeOver(1, createUnfiltered(1)));
@@ -269,9 +288,6 @@ final class SharedConsumerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A command with a pruned commit timestamp can have no name",
-      withExceptions = IllegalStateException.class)
   void grantsOneClaimOfACommandThatWasQueuedBeyondTheRetention() {
     DecisionKey queued =
         queueCommandBeyondRetention(
@@ -284,13 +300,40 @@ final class SharedConsumerTest {
     Query.Builder query =
         Query.newBuilder().setAppliedEffects(queued).setAppliedResource(QUEUED_CRANE);
     CommandReport command = getGroup().readAnswer(query).getAppliedEffects().getCommandReports(0);
-    claimCommand(1, createFiltered(1), command);
 
+    FailoverState first = claimCommand(1, createFiltered(1), command);
     FailoverState second = claimCommand(2, createFiltered(2), command);
 
-    // A failure of the setup is an AssertionError, which is not expected.
-    if (second.getDeniedCursorsCount() + second.getReturnedCursorsCount() == 0) {
-      throw new IllegalStateException("both executors have the claim");
+    assertThat(first.getDeniedCursorsCount() + first.getReturnedCursorsCount()).isZero();
+    assertThat(second.getReturnedCursorsCount()).isOne();
+  }
+
+  @Test
+  void keepsTheReportOfAQueuedCommandForAsLongAsItsBlock() {
+    DecisionKey queued = queueCommandBeyondRetention(1, () -> takeOver(1, createUnfiltered(1)));
+    long appliedSequence = getSequence();
+    Query.Builder query =
+        Query.newBuilder().setAppliedEffects(queued).setAppliedResource(QUEUED_CRANE);
+    Supplier<CommandReport> readReport =
+        () -> getGroup().readAnswer(query).getAppliedEffects().getCommandReports(0);
+    CommandReport report =
+        readReport.get().toBuilder().setState(CommandState.COMMAND_FAILED).build();
+    readState(1, createUnfiltered(1).toBuilder().addReports(report).build());
+
+    // Consumer 1 has not acknowledged the command's block.
+    advanceTenMinutes(0);
+    assertThat(getGroup().engine.getPrunedSequence()).isLessThan(appliedSequence);
+    assertThat(readReport.get().getState()).isEqualTo(CommandState.COMMAND_FAILED);
+
+    advanceTenMinutes(1);
+    assertThat(readReport.get().getState()).isEqualTo(CommandState.COMMAND_EXPIRED);
+  }
+
+  private void advanceTenMinutes(int applicationCount) {
+    for (int minute = 0; minute < 10; minute++) {
+      cluster.timeMs += 60_000;
+      getGroup().acknowledgeBlocks(SHARD);
+      List.of(1, 2).stream().limit(applicationCount).forEach(getGroup()::acknowledgeBlocks);
     }
   }
 
@@ -310,11 +353,7 @@ final class SharedConsumerTest {
             new Effect.AcquireLease(QUEUED_CRANE, start, start + 1, "ship"),
             new Effect.ExternalCommand(QUEUED_CRANE, "lift"));
     cluster.finalizeVerdict(1, cluster.commitAttempt(queued, cluster.reserveAttempt(1, queued)));
-    for (int minute = 0; minute < 10; minute++) {
-      cluster.timeMs += 60_000;
-      getGroup().acknowledgeBlocks(SHARD);
-      List.of(1, 2).stream().limit(applicationCount).forEach(getGroup()::acknowledgeBlocks);
-    }
+    advanceTenMinutes(applicationCount);
     assertThat(getGroup().engine.getPrunedSequence()).isPositive();
     cluster.finalizeVerdict(1, delayedVerdict);
     // The backlog is applied in a later block.
@@ -596,10 +635,11 @@ final class SharedConsumerTest {
     assertThat(takeOver(3, createFiltered(3)).getInheritedCursor()).isLessThan(commandCursor);
   }
 
-  @Test
-  void keepsABacklogFromBeforeANewConsumerPendingWhileTheFilterNarrows() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsABacklogFromBeforeANewConsumerPendingWhileTheFilterNarrows(boolean hadFilter) {
     addApplications(2);
-    takeOver(2, createFiltered(2));
+    takeOver(2, hadFilter ? createFiltered(2) : createUnfiltered(2));
     DecisionKey command = commitCommand();
     long commandCursor = CommandCursors.createBlockEnd(getSequence());
     addApplications(3);
@@ -656,13 +696,14 @@ final class SharedConsumerTest {
 
   @Nested
   final class StoppedInstance {
+    private DecisionKey command;
     private long commandCursor;
 
     @BeforeEach
     void commitBesideAFilteredExecutor() {
       addApplications(2, 3);
       takeOver(2, createFiltered(2));
-      commitCommand();
+      command = commitCommand();
       commandCursor = CommandCursors.createBlockEnd(getSequence());
     }
 
@@ -674,6 +715,14 @@ final class SharedConsumerTest {
       getGroup().acknowledgeBlocks(3);
 
       assertThat(takeOver(2, createFiltered(2)).getInheritedCursor()).isEqualTo(commandCursor);
+    }
+
+    @Test
+    void leavesNoCommandThatANarrowedFilterHasPassedToTheLedger() {
+      readState(3, createFiltered(2));
+      advance(2, createFiltered(2), /* finishes= */ true);
+
+      assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_UNKNOWN);
     }
 
     @Test

@@ -479,6 +479,25 @@ final class RestoredCommandsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Without the list, any undelivered command may be that of a reservation",
+      withExceptions = IllegalStateException.class)
+  void reportsANewCommandAsPendingIfTheListHasOverflowed() throws IOException {
+    addRecovery(1, RESTART_EPOCH, true);
+    ledger.onPositionVerified(RESTART_EPOCH);
+    applyBlocks(BLOCKS.subList(0, 2));
+    applyBlocks(
+        List.of(createBlock(createRestoredReceipt(3), createResumption(2), declareOverflow())));
+
+    CommandState state = readState(CRANE, OTHER_DECISION, 4);
+
+    if (state == COMMAND_UNKNOWN) {
+      throw new IllegalStateException("the undelivered command is UNKNOWN");
+    }
+    assertThat(state).isEqualTo(CommandState.COMMAND_PENDING);
+  }
+
+  @Test
   void runsANewCommandAboveARaisedBound() throws IOException {
     assertThat(applyNewCommandAfterARaisedBound(11, declareReservations(OTHER_DECISION)))
         .isEqualTo(COMMAND_EXECUTED);

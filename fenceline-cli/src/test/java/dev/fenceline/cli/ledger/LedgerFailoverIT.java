@@ -182,13 +182,9 @@ final class LedgerFailoverIT {
               CRANE);
       assertThat(lookup.exitCode()).isOne();
       assertThat(lookup.output()).contains("\"REFUSED\"", "\"application\"", "wind too strong");
-      assertThat(
-              ledger
-                  .awaitCommandState(commitCommand(BROKEN_CRANE), BROKEN_CRANE, TIMEOUT)
-                  .join()
-                  .getRefusals(0)
-                  .getReason())
-          .isEqualTo("hoist fault");
+      assertThat(awaitState(commitCommand(BROKEN_CRANE), BROKEN_CRANE))
+          .isEqualTo(CommandState.COMMAND_UNKNOWN);
+      assertThat(awaitState(refused, BROKEN_CRANE)).isEqualTo(CommandState.COMMAND_REFUSED);
     }
   }
 

@@ -45,9 +45,10 @@ public interface CommandExecutor extends AutoCloseable {
         new HandlerThreads(handler)::startCommand);
   }
 
+  /** Returns the groups that the consumer has now. */
   List<Integer> listGroups();
 
-  /** Throws {@link IllegalArgumentException} for a group that {@link #listGroups} lacks. */
+  /** Throws {@link IllegalArgumentException} for a group that {@link #listGroups} never had. */
   Status getStatus(int group);
 
   /**

@@ -69,7 +69,7 @@ public final class ExecutorEndpoint implements CommandExecutor {
 
   @Override
   public List<Integer> listGroups() {
-    return List.copyOf(executors.keySet());
+    return executors.keySet().stream().filter(group -> getExecutor(group).isGranted()).toList();
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.Quorums;
 import dev.fenceline.protocol.RefusalException;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -79,6 +80,10 @@ final class GroupExecutor {
   private @Nullable Runnable deferredDelivery;
 
   private @Nullable CompletableFuture<FailoverResult> pendingUpdate;
+
+  /** It has returned claims, which no later update would return again, so it is repeated. */
+  private FailoverUpdate.@Nullable Builder refusedUpdate;
+
   private long sendTimeMs;
   private long retryTimeMs;
   private long commandStartTimeMs;
@@ -125,9 +130,16 @@ final class GroupExecutor {
     return status;
   }
 
-  /** Returns whether the group has refused this instance's shared consumer. */
+  /** Returns whether the group has refused this instance or its shared consumer. */
   boolean hasConflict() {
     return hasConflict;
+  }
+
+  /** Returns whether the cluster file gives this consumer the group. Any thread may call it. */
+  boolean isGranted() {
+    ClusterConfig.Member self =
+        environment.config().members().get(environment.keyring().getPrincipal());
+    return self != null && self.consumedGroups().contains(group);
   }
 
   /** The connections also bring a switch of the protocol version. */
@@ -197,10 +209,14 @@ final class GroupExecutor {
       updateSubscription(state);
       startCommands(state);
     }
-    boolean isDrained = busyResources.isEmpty() && reports.isEmpty();
-    if (isClosing && isDrained && !role.isActive() && (state == null || pendingUpdate == null)) {
+    boolean isReleased =
+        reports.isEmpty() && !role.isActive() && (state == null || pendingUpdate == null);
+    if (isClosing && busyResources.isEmpty() && (isReleased || hasConflict)) {
       terminate(null);
-    } else if (pendingUpdate == null && role.getTimeMs() >= retryTimeMs && isVersionSupported()) {
+    } else if (pendingUpdate == null
+        && role.getTimeMs() >= retryTimeMs
+        && isVersionSupported()
+        && (isGranted() || !hasConflict)) {
       sendUpdateIfDue(state);
     }
     updateStatus(state);
@@ -316,6 +332,10 @@ final class GroupExecutor {
         && (failure.isRetryable() || failure.getCode() == DeliveryException.Code.COMMITS_LOST)) {
       refusalMessage = String.valueOf(failure.getMessage());
       restartAfterDelay();
+    } else if (wrapper.getCause() instanceof DeliveryException failure
+        && failure.getCode() == DeliveryException.Code.PERMISSION_DENIED) {
+      refusalMessage = String.valueOf(failure.getMessage());
+      onDenied(failure);
     } else {
       terminate(wrapper.getCause());
     }
@@ -402,7 +422,10 @@ final class GroupExecutor {
 
   private void sendUpdateIfDue(@Nullable FailoverState state) {
     FailoverUpdate.Builder update;
-    if (state == null || !isStateCurrent || (declaresScope() && !isAdmitted)) {
+    if (refusedUpdate != null) {
+      update = refusedUpdate.clearReports();
+      refusedUpdate = null;
+    } else if (state == null || !isStateCurrent || (declaresScope() && !isAdmitted)) {
       update = role.startUpdate(FailoverAction.FAILOVER_READ);
     } else if (claims != null) {
       update = createAdvance(claims, state);
@@ -466,6 +489,7 @@ final class GroupExecutor {
               if (failure == null) {
                 onUpdateCertified(update, result);
               } else if (failure instanceof RefusalException refusal) {
+                refusedUpdate = update.getReturnedClaimsCount() > 0 ? update : null;
                 onUpdateRefused(refusal);
               }
               advance();
@@ -518,21 +542,32 @@ final class GroupExecutor {
     ErrorCode code = refusal.getRefusal().getCode();
     var failure =
         new DeliveryException(DeliveryException.Code.PERMISSION_DENIED, group, refusalMessage);
-    if (refusal.getReason().getCode() == ReasonCode.SHARED_CONSUMER_UNKNOWN) {
-      if (!hasConflict) {
-        LOGGER.error("This instance runs no command in group={}: {}", group, refusalMessage);
-      }
-      hasConflict = true;
-      conflictListener.accept(failure);
-    } else if (code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.PERMISSION_DENIED) {
+    if (refusal.getReason().getCode() == ReasonCode.SHARED_CONSUMER_UNKNOWN
+        || code == ErrorCode.PERMISSION_DENIED) {
+      onDenied(failure);
+    } else if (code == ErrorCode.INVALID_ARGUMENT) {
       terminate(failure);
     }
+  }
+
+  /** The instance starts no further command in this group, until the group admits it again. */
+  private void onDenied(DeliveryException failure) {
+    if (!hasConflict) {
+      LOGGER.error("This instance runs no command in group={}: {}", group, refusalMessage);
+    }
+    hasConflict = true;
+    restartAfterDelay();
+    if (pendingUpdate != null) {
+      pendingUpdate.cancel(false);
+    }
+    conflictListener.accept(failure);
   }
 
   private void updateStatus(@Nullable FailoverState state) {
     status =
         new CommandExecutor.Status(
-            Optional.ofNullable(role.isActive() ? state : null).map(GroupExecutor::createToken),
+            Optional.ofNullable(role.isActive() && !hasConflict ? state : null)
+                .map(GroupExecutor::createToken),
             state == null ? 0 : CommandCursors.getCoveredSequence(state.getFinishedCursor()),
             describeStall());
   }

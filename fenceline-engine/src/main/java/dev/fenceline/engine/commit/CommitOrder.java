@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Applies commits to each resource in timestamp order. A commit changes the committed state at
@@ -101,6 +102,14 @@ public final class CommitOrder {
     }
     Commit commit = queuedCommits.get(decisionId);
     return commit == null ? List.of() : commit.appliedLocations;
+  }
+
+  /** Returns {@code Long.MAX_VALUE} if no commit is queued. */
+  public long findLowestQueuedTimestamp() {
+    return LongStream.concat(
+            queuedCommits.values().stream().mapToLong(commit -> commit.timestamp),
+            backlog.listBacklogs().stream().mapToLong(ResourceBacklog::getFirstTimestamp))
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Returns the queued commits that are in memory, in timestamp order. */

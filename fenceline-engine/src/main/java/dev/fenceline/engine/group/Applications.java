@@ -3,7 +3,6 @@ package dev.fenceline.engine.group;
 import dev.fenceline.protocol.CommandCursors;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.MembershipLog;
-import dev.fenceline.protocol.wire.BlockRange;
 import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.ConsumerJoin;
 import dev.fenceline.protocol.wire.ExecutorInstance;
@@ -13,7 +12,6 @@ import dev.fenceline.protocol.wire.FailoverStateOrBuilder;
 import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.GroupConfig;
 import dev.fenceline.protocol.wire.MemberChange;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,21 +28,18 @@ final class Applications {
   private final GroupState group;
   private final Map<Integer, ConsumerJoin> joins = new TreeMap<>();
   private final Map<Integer, ExecutorInstance> instances = new TreeMap<>();
-  private final List<BlockRange> skippedBlocks;
   private long formerSubscriberSequence;
 
   Applications(GroupState group, FailoverRow stored) {
     this.group = group;
     stored.getJoinsList().forEach(join -> joins.put(join.getConsumer(), join));
     stored.getInstancesList().forEach(instance -> instances.put(instance.getConsumer(), instance));
-    skippedBlocks = new ArrayList<>(stored.getSkippedBlocksList());
     formerSubscriberSequence = stored.getSubscriberSequence();
   }
 
   void captureState(FailoverRow.Builder row) {
     row.addAllJoins(joins.values())
         .addAllInstances(instances.values())
-        .addAllSkippedBlocks(skippedBlocks)
         .setSubscriberSequence(formerSubscriberSequence);
   }
 
@@ -190,28 +185,6 @@ final class Applications {
         .mapToLong(this::getPassedSequence)
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  /** Records that no executor will report the commands of these blocks, which may have run. */
-  void recordSkippedBlocks(long precedingSequence, long lastSequence) {
-    if (group.retention.getPrunedTimestamp() > 0) {
-      skippedBlocks.removeIf(
-          range -> range.getLastSequence() <= group.retention.getPrunedSequence());
-    }
-    if (precedingSequence < lastSequence) {
-      skippedBlocks.add(
-          BlockRange.newBuilder()
-              .setPrecedingSequence(precedingSequence)
-              .setLastSequence(lastSequence)
-              .build());
-    }
-  }
-
-  boolean isSkipped(long sequence) {
-    return skippedBlocks.stream()
-        .anyMatch(
-            range ->
-                sequence > range.getPrecedingSequence() && sequence <= range.getLastSequence());
   }
 
   private Stream<ExecutorInstance> streamInstances(CommandScope scope) {

@@ -1,6 +1,7 @@
 package dev.fenceline.engine.group;
 
 import dev.fenceline.engine.access.BlockBudget;
+import dev.fenceline.engine.resource.ReservedAttempt;
 import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.engine.state.RowKey;
 import dev.fenceline.engine.state.WriteBuffer;
@@ -78,16 +79,14 @@ public final class CommandReports {
 
   /**
    * Claims {@code command} unless it has a row, and returns the {@code claimant_id} that then holds
-   * it, or nothing if it has a report. Until the report, its row has {@code COMMAND_PENDING}.
+   * it, or nothing if it has a report or can have no row. Until the report, its row has {@code
+   * COMMAND_PENDING}.
    */
   OptionalInt claimCommand(FailoverStateOrBuilder state, CommandClaim claim) {
     group.budget.addCost(BlockBudget.PAGE_COST);
     CommandReport command = claim.getCommand();
     if (!isRetained(command)) {
-      // It has waited for longer than the retention, and can have no row.
-      return claim.getCursor() > state.getReplacedCursor()
-          ? OptionalInt.of(state.getClaimantId())
-          : OptionalInt.empty();
+      return OptionalInt.empty();
     }
     CommandReport stored = findRow(command);
     if (stored == null) {
@@ -143,16 +142,10 @@ public final class CommandReports {
     return reports;
   }
 
-  /** Returns nothing if every application has passed the command without a report. */
+  /** Returns nothing if the simulated ledger answers for the command. */
   private Optional<CommandState> inferState(CommandReportOrBuilder command, long sequence) {
     SharedConsumers consumers = group.sharedConsumers;
     if (isExpired(command)) {
-      // A commit can wait behind a reservation for longer than the retention.
-      if (group.rules.awaitsCommandsQueuedBeyondRetention()
-          && sequence
-              > Math.max(group.retention.getPrunedSequence(), consumers.findPassedSequence())) {
-        return Optional.of(CommandState.COMMAND_PENDING);
-      }
       return consumers.listApplications().isEmpty()
           ? Optional.empty()
           : Optional.of(CommandState.COMMAND_EXPIRED);
@@ -174,14 +167,26 @@ public final class CommandReports {
     if (awaitsBound || sequence > consumers.findPassedSequence()) {
       return Optional.of(CommandState.COMMAND_PENDING);
     }
-    return consumers.isSkipped(sequence) || claim != null
-        ? Optional.of(CommandState.COMMAND_UNKNOWN)
-        : Optional.empty();
+    return consumers.isLedgerBlock(sequence)
+        ? Optional.empty()
+        : Optional.of(CommandState.COMMAND_UNKNOWN);
+  }
+
+  /** Returns how far below the hybrid clock a reserved or queued commit's reports can be. */
+  long computeApplyLagUs() {
+    if (!group.rules.retainsReportsOfQueuedCommits()) {
+      return 0;
+    }
+    long lowestTimestamp =
+        group.reservations.listAttempts().stream()
+            .mapToLong(ReservedAttempt::proposedTimestamp)
+            .reduce(group.commitOrder.findLowestQueuedTimestamp(), Math::min);
+    return Math.max(0, group.clock.getTimestamp() - (lowestTimestamp - 1));
   }
 
   /** Deletes the reports that have expired since {@code previousTimestamp} was the limit. */
   void pruneRows(long previousTimestamp) {
-    long prunedTimestamp = group.retention.getPrunedTimestamp();
+    long prunedTimestamp = group.retention.getPrunedReportTimestamp();
     if (prunedTimestamp > previousTimestamp) {
       rows.deleteRangeAtCheckpoint(
           KeySpace.COMMAND_REPORT.createKey(previousTimestamp),
@@ -190,7 +195,7 @@ public final class CommandReports {
   }
 
   private boolean isExpired(CommandReportOrBuilder report) {
-    return report.getCommitTimestamp() <= group.retention.getPrunedTimestamp();
+    return report.getCommitTimestamp() <= group.retention.getPrunedReportTimestamp();
   }
 
   private boolean isRetained(CommandReport report) {

@@ -451,14 +451,20 @@ public final class GroupState {
     outbox.captureChanges(checkpoint);
     sharedConsumers.captureChanges(checkpoint);
     long prunedTimestamp = retention.getPrunedTimestamp();
+    long prunedReportTimestamp = retention.getPrunedReportTimestamp();
     long prunedBeforeDate = retention.getPrunedBeforeDate();
     if (redoLog.captureChanges(checkpoint, clock.getNowMs())) {
       retainReservedCompensations();
       // Only now does the redo log need no block.
-      retention.pruneRows(checkpoint, rules, clock.getTimestamp(), decisions.getPruningLimit());
+      retention.pruneRows(
+          checkpoint,
+          rules,
+          clock.getTimestamp(),
+          commandReports::computeApplyLagUs,
+          decisions.getPruningLimit());
     }
     if (rules.hasConsumerFailover()) {
-      commandReports.pruneRows(prunedTimestamp);
+      commandReports.pruneRows(prunedReportTimestamp);
     }
     diskUsage.discountPrunedBlocks(retention.getPrunedTimestamp() - prunedTimestamp);
     commandReports.rows.captureChanges(checkpoint);

@@ -46,6 +46,9 @@ public final class SharedConsumers {
   private FailoverState restoredOutages;
   private boolean isRowChanged;
 
+  /** The last block for which the simulated ledger may answer. */
+  private long ledgerSequence;
+
   SharedConsumers(GroupState group, StateReader reader) {
     this.group = group;
     byte[] row = reader.get(KeySpace.FAILOVER.createKey(0));
@@ -57,6 +60,10 @@ public final class SharedConsumers {
     applications = new Applications(group, stored);
     holds = new RestoreHolds(group, stored);
     restoredOutages = stored.getRestoredOutages();
+    ledgerSequence =
+        stored.getSkippedBlocksCount() > 0
+            ? stored.getSkippedBlocks(0).getPrecedingSequence()
+            : Long.MAX_VALUE;
   }
 
   /** Returns the serialized result. */
@@ -150,8 +157,8 @@ public final class SharedConsumers {
   /** Records that the current block adds {@code consumer} to the group, or removes it. */
   void recordMembership(int consumer, boolean isAdded) {
     if (isAdded) {
-      // It may take over resources on which a filtered executor has a backlog.
-      applications.recordJoin(consumer, findFilteredSequence().orElse(group.sequence - 1));
+      // It may take over resources on which an executor has a backlog.
+      applications.recordJoin(consumer, findFinishedSequence().orElse(group.sequence - 1));
     } else {
       applications.recordRemoval(consumer);
     }
@@ -173,10 +180,10 @@ public final class SharedConsumers {
     }
   }
 
-  /** Returns the last block that every filtered executor has finished, unless it is pruned. */
-  private Optional<Long> findFilteredSequence() {
+  /** Returns the last block that every executor has finished, unless it is pruned. */
+  private Optional<Long> findFinishedSequence() {
     return findSlowestApplication()
-        .filter(slowest -> slowest.getScope() == CommandScope.SCOPE_FILTERED)
+        .filter(slowest -> slowest.getScope() != CommandScope.SCOPE_UNDECLARED)
         .map(slowest -> CommandCursors.getCoveredSequence(slowest.getFinishedCursor()))
         .filter(finished -> finished >= group.retention.getPrunedSequence());
   }
@@ -223,8 +230,12 @@ public final class SharedConsumers {
         : Math.min(finishedSequence, applications.findPassedSequence());
   }
 
-  boolean isSkipped(long sequence) {
-    return applications.isSkipped(sequence);
+  /**
+   * Returns whether the simulated ledger answers for a passed block. The group cannot tell whether
+   * an executor has passed a command on purpose, so it does only for those from before the first.
+   */
+  boolean isLedgerBlock(long sequence) {
+    return sequence <= ledgerSequence;
   }
 
   void captureChanges(Checkpoint checkpoint) {
@@ -234,6 +245,12 @@ public final class SharedConsumers {
       holds.captureState(stored);
       if (restoredOutages.getRestartEpoch() > 0) {
         stored.setRestoredOutages(restoredOutages);
+      }
+      if (ledgerSequence != Long.MAX_VALUE) {
+        stored
+            .addSkippedBlocksBuilder()
+            .setPrecedingSequence(ledgerSequence)
+            .setLastSequence(Long.MAX_VALUE);
       }
       byte[] row = stored.build().toByteArray();
       checkpoint.addChange(writer -> writer.put(KeySpace.FAILOVER.createKey(0), row));
@@ -329,6 +346,9 @@ public final class SharedConsumers {
    * state with the highest revision, and cannot act on it.
    */
   private FailoverState.Builder admitInstance(int sender, FailoverUpdate update) {
+    if (ledgerSequence == Long.MAX_VALUE) {
+      ledgerSequence = Math.min(findPassedSequence(), group.sequence - 1);
+    }
     boolean isFiltered = update.getScope() == CommandScope.SCOPE_FILTERED;
     FailoverState newest =
         listApplications().stream()
@@ -370,8 +390,6 @@ public final class SharedConsumers {
 
   /** The new states start each command that the old ones have neither claimed nor passed. */
   private void replaceStates(int sender, FailoverUpdate update, FailoverState.Builder state) {
-    // The ledger must not answer for a command that was pending under another scope.
-    applications.recordSkippedBlocks(findPassedSequence(), group.sequence - 1);
     boolean isFiltered = update.getScope() == CommandScope.SCOPE_FILTERED;
     if (!isFiltered) {
       applications.recordInstance(sender, update);
@@ -381,11 +399,7 @@ public final class SharedConsumers {
     restartIfAbandoned(sender, update, state);
     applications.recordInstance(sender, update);
     listApplications().forEach(applications::recordUnnamedClaims);
-    state
-        .setEpoch(findMaximum(FailoverState::getEpoch))
-        .setReplacedCursor(findMaximum(FailoverState::getClaimedCursor))
-        .clearInstanceId()
-        .clearDeniedCursors();
+    state.setEpoch(findMaximum(FailoverState::getEpoch)).clearInstanceId().clearDeniedCursors();
     List<Integer> indexes =
         isFiltered ? applications.listSharedConsumers() : List.of(state.getSharedConsumer());
     for (int shared : indexes) {
@@ -402,8 +416,6 @@ public final class SharedConsumers {
         state
             .setScope(update.getScope())
             .setRevision(Math.max(state.getRevision(), findMaximum(FailoverState::getRevision)) + 1)
-            .setReplacedCursor(
-                Math.max(state.getReplacedCursor(), findMaximum(FailoverState::getReplacedCursor)))
             .setClaimantId(createClaimantId()));
   }
 
@@ -436,8 +448,6 @@ public final class SharedConsumers {
             .clearReturnedCursors();
       }
       state.setRevision(Math.max(state.getRevision(), other.getRevision()) + 1);
-      applications.recordSkippedBlocks(
-          findPassedSequence(), CommandCursors.getCoveredSequence(state.getFinishedCursor()) + 1);
       states.remove(other.getSharedConsumer());
     }
     return state;
@@ -485,12 +495,11 @@ public final class SharedConsumers {
       // Names keep it from repeating what the others have claimed, and from overtaking the rest.
       long joinedSequence = sequence;
       sequence =
-          findFilteredSequence()
+          findFinishedSequence()
               .map(finished -> Math.max(finished, applications.findSubscriberSequence()))
               .filter(finished -> finished < joinedSequence)
               .orElse(joinedSequence);
       sequence = Math.max(sequence, passedSequence);
-      applications.recordSkippedBlocks(passedSequence, sequence);
     }
     return CommandCursors.createBlockEnd(sequence);
   }
@@ -530,7 +539,6 @@ public final class SharedConsumers {
       sequence = applications.findSubscriberSequence();
     }
     if (sequence > finishedSequence) {
-      applications.recordSkippedBlocks(findPassedSequence(), sequence);
       restartAfter(sequence, state);
     }
   }

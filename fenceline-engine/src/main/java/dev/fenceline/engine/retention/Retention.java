@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,7 @@ public final class Retention {
   private long pausedAtSequence;
   private long prunedSequence;
   private long prunedTimestamp;
+  private long prunedReportTimestamp;
   private long prunedBeforeDate;
 
   /**
@@ -107,6 +109,7 @@ public final class Retention {
     pausedAtSequence = state.getPausedAtSequence();
     prunedSequence = state.getPrunedSequence();
     prunedTimestamp = state.getPrunedTimestamp();
+    prunedReportTimestamp = prunedTimestamp - state.getPrunedApplyLagUs();
     prunedBeforeDate = state.getPrunedBeforeDate();
     unconfirmedStartMs = state.getUnconfirmedStartMs();
     contradictedTimeMs = state.getContradictedTimeMs();
@@ -322,6 +325,11 @@ public final class Retention {
     return prunedTimestamp;
   }
 
+  /** Returns a timestamp below that of every commit that a retained or later block applies. */
+  public long getPrunedReportTimestamp() {
+    return prunedReportTimestamp;
+  }
+
   /** Returns an upper bound of the hybrid clock at the last pruned block. */
   public long findPrunedTimestamp(long currentTimestamp) {
     return prunedSequence == 0 || prunedTimestamp != 0
@@ -429,13 +437,18 @@ public final class Retention {
    * the outbox's changes. Dates and blocks from {@code limitSeconds} on are kept.
    */
   public void pruneRows(
-      Checkpoint checkpoint, ExecutionRules rules, long timestamp, long limitSeconds) {
+      Checkpoint checkpoint,
+      ExecutionRules rules,
+      long timestamp,
+      LongSupplier applyLagUs,
+      long limitSeconds) {
     if (pausedAtSequence == 0 && !acknowledgedSequences.isEmpty()) {
       long pruningTimeMs = getPruningTimeMs();
       resumptions.removeIf(step -> isPastRetention(step.getToTimeMs(), pruningTimeMs));
       advancePrunedDate(limitSeconds);
       pruneBlocks(checkpoint, limitSeconds);
-      addMark(checkpoint.getSequence(), rules.recordsTimestampInMarks() ? timestamp : 0);
+      addMark(
+          checkpoint.getSequence(), rules.recordsTimestampInMarks() ? timestamp : 0, applyLagUs);
     }
   }
 
@@ -454,6 +467,7 @@ public final class Retention {
         .setPausedAtSequence(pausedAtSequence)
         .setPrunedSequence(prunedSequence)
         .setPrunedTimestamp(prunedTimestamp)
+        .setPrunedApplyLagUs(prunedTimestamp - prunedReportTimestamp)
         .setPrunedBeforeDate(prunedBeforeDate)
         .setUnconfirmedStartMs(unconfirmedStartMs)
         .setContradictedTimeMs(contradictedTimeMs)
@@ -480,6 +494,11 @@ public final class Retention {
         && marks.getFirst().getTimeMs() / 1000 < limitSeconds
         && isPastRetention(marks.getFirst().getTimeMs(), getPruningTimeMs())) {
       prunedTimestamp = marks.getFirst().getTimestamp();
+      prunedReportTimestamp =
+          Math.clamp(
+              prunedReportTimestamp,
+              prunedTimestamp - marks.getFirst().getApplyLagUs(),
+              prunedTimestamp);
       prunedSequence = marks.removeFirst().getSequence();
     }
     if (prunedSequence >= fromSequence) {
@@ -496,7 +515,7 @@ public final class Retention {
     }
   }
 
-  private void addMark(long sequence, long timestamp) {
+  private void addMark(long sequence, long timestamp, LongSupplier applyLagUs) {
     long intervalMs = retentionSeconds * 1000 / MARKS_PER_RETENTION;
     if (marks.isEmpty()
         || timeMs - marks.getLast().getTimeMs() >= intervalMs
@@ -509,6 +528,7 @@ public final class Retention {
               .setSequence(sequence)
               .setTimeMs(timeMs)
               .setTimestamp(timestamp)
+              .setApplyLagUs(applyLagUs.getAsLong())
               .setUnconfirmedDurationMs(timeMs - getPruningTimeMs())
               .build());
     }

@@ -402,8 +402,8 @@ public final class ExecutionRules {
     return version.isAtLeast(V3);
   }
 
-  /** Whether a command with an expired timestamp is pending until the executors pass its block. */
-  public boolean awaitsCommandsQueuedBeyondRetention() {
+  /** Whether the reports of a commit that was queued are kept until its block is pruned. */
+  public boolean retainsReportsOfQueuedCommits() {
     return version.isAtLeast(V5);
   }
 

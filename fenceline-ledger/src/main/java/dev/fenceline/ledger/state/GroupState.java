@@ -55,6 +55,7 @@ public final class GroupState implements CopyStore, AutoCloseable {
   private static final int MAX_VIOLATION_MESSAGES = 16;
   private static final int PREFETCHED_BRANCH_COUNT = 12;
   private static final int MAX_REFUSALS = 65_536;
+  private static final int MAX_REFUSAL_BYTES = 32 << 20;
   private static final int RESULTS_PAGE_BYTES = 256 << 10;
 
   private final ResourceMap resourceMap;
@@ -65,6 +66,9 @@ public final class GroupState implements CopyStore, AutoCloseable {
 
   /** The position, the counters and the violations. */
   private final LedgerStatus.Builder status = LedgerStatus.newBuilder();
+
+  /** The serialized size of {@link #refusals}. */
+  private long refusalByteCount;
 
   /** The highest commit timestamp of a refusal that is no longer kept. */
   private long evictedRefusalTimestamp;
@@ -404,6 +408,7 @@ public final class GroupState implements CopyStore, AutoCloseable {
     GroupState copy = new GroupState(resourceMap.createCopy());
     copy.outages.putAll(outages);
     copy.refusals.addAll(refusals);
+    copy.refusalByteCount = refusalByteCount;
     recoveries.listRecoveries().forEach(copy.recoveries::addRecovery);
     copy.status.mergeFrom(status.build());
     copy.evictedRefusalTimestamp = evictedRefusalTimestamp;
@@ -435,9 +440,9 @@ public final class GroupState implements CopyStore, AutoCloseable {
   /** Requires the initial state. */
   public void readFrom(DataInputStream input) throws IOException {
     readStatusFrom(input);
-    refusals.addAll(
-        CommandPacker.unpackEntry(LedgerEntry.parseDelimitedFrom(input)).getRefusalsList());
+    LedgerEntry stored = CommandPacker.unpackEntry(LedgerEntry.parseDelimitedFrom(input));
     evictedRefusalTimestamp = input.readLong();
+    stored.getRefusalsList().forEach(this::addRefusal);
     resourceMap.readFrom(input);
   }
 
@@ -631,9 +636,11 @@ public final class GroupState implements CopyStore, AutoCloseable {
 
   private void addRefusal(CommandRefusal refusal) {
     refusals.addLast(refusal);
-    if (refusals.size() > MAX_REFUSALS) {
-      evictedRefusalTimestamp =
-          Math.max(evictedRefusalTimestamp, refusals.removeFirst().getCommitTimestamp());
+    refusalByteCount += refusal.getSerializedSize();
+    while (refusals.size() > MAX_REFUSALS || refusalByteCount > MAX_REFUSAL_BYTES) {
+      CommandRefusal evicted = refusals.removeFirst();
+      refusalByteCount -= evicted.getSerializedSize();
+      evictedRefusalTimestamp = Math.max(evictedRefusalTimestamp, evicted.getCommitTimestamp());
     }
   }
 }

@@ -23,6 +23,7 @@ final class ExecutorNode extends Node {
 
   private final ExecutorOptions options;
   private final Equipment equipment;
+  private @Nullable ConsumerEndpoint consumer;
   private @Nullable ExecutorEndpoint executor;
 
   ExecutorNode(
@@ -37,6 +38,11 @@ final class ExecutorNode extends Node {
     return Objects.requireNonNull(executor);
   }
 
+  /** Returns the consumer of the last start. */
+  ConsumerEndpoint getConsumer() {
+    return Objects.requireNonNull(consumer);
+  }
+
   boolean isActive(int group) {
     return isRunning() && getExecutor().getStatus(group).token().isPresent();
   }
@@ -44,7 +50,7 @@ final class ExecutorNode extends Node {
   @Override
   Endpoint createEndpoint(Environment environment) {
     Scheduler scheduler = environment.scheduler();
-    var consumer =
+    consumer =
         new ConsumerEndpoint(
             environment,
             _ -> scheduler::execute,

@@ -2,17 +2,25 @@ package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
 import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.delivery.ExecutorOptions;
+import dev.fenceline.protocol.Limits;
 import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.config.MembershipChanges;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.wire.CommandReport;
+import dev.fenceline.protocol.wire.CommandScope;
+import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.FailoverUpdate;
+import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.testkit.simulation.invariant.CommandOracle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +106,83 @@ final class CommandClaimScenarioTest {
     assertThat(started).containsExactly("slow-0");
     waitUntilStarted("slow-2", CLAIM_TIMEOUT);
     assertThat(readFinalStates()).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void handsOverItsQueuedCommandsAlthoughTheGroupRefusesTheirReturn() {
+    startInstances(ProtocolVersion.LATEST);
+    commitCommands("slow", 3);
+    cluster.runFor(CLAIM_TIMEOUT);
+
+    // Reports without a commit use up the sender's share of the next block's budget.
+    CommandReport report =
+        CommandReport.newBuilder()
+            .setCommitTimestamp(Long.MAX_VALUE)
+            .setBranchId(ByteString.copyFrom(new byte[32]))
+            .setState(CommandState.COMMAND_UNKNOWN)
+            .build();
+    FailoverUpdate read =
+        FailoverUpdate.newBuilder()
+            .setSharedConsumer(1)
+            .setScope(CommandScope.SCOPE_ALL)
+            .addAllReports(Collections.nCopies(Limits.MAX_REPORTS_PER_UPDATE, report))
+            .build();
+    for (int count = 0; count < 60; count++) {
+      var _ = first.getConsumer().submitFailoverUpdate(0, read);
+    }
+    CompletableFuture<Void> closure = first.getExecutor().startClosing();
+    cluster.runUntil(CLAIM_TIMEOUT, "the return is refused", () -> !readStall(first, 0).isEmpty());
+    finishSlowCommand();
+    scenario.awaitResult(closure);
+
+    assertThat(readFinalStates()).containsExactly("EXECUTED", "EXECUTED", "EXECUTED");
+    assertThat(started).isEqualTo(listTexts("slow", 3));
+  }
+
+  @Test
+  void continuesInItsOtherGroupsAfterItLosesOne() {
+    createCluster(2, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS);
+    cluster.runUntil(
+        Scenario.TIMEOUT, "it is active", () -> first.isActive(0) && first.isActive(1));
+
+    assignGroups(first, List.of(0));
+    cluster.runUntil(TAKEOVER_TIMEOUT, "it has left group 1", () -> !first.isActive(1));
+    commitCommands("idle", 1);
+
+    waitUntilStarted("idle-0", TAKEOVER_TIMEOUT);
+    assertThat(first.getExecutor().listGroups()).containsExactly(0);
+    scenario.awaitResult(first.getExecutor().startClosing());
+  }
+
+  @Test
+  void resumesInAGroupThatItLosesAndRegains() {
+    createCluster(2, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS);
+    commitCommands("slow", 4);
+    waitUntilStarted("slow-0", TAKEOVER_TIMEOUT);
+    assignGroups(first, List.of(1));
+    cluster.runUntil(TAKEOVER_TIMEOUT, "it has left group 0", () -> !first.isActive(0));
+    finishSlowCommand();
+    commitCommands("slow", 1);
+    cluster.runFor(TAKEOVER_TIMEOUT);
+    assertThat(started).containsExactly("slow-0");
+
+    assignGroups(first, List.of(0, 1));
+
+    assertThat(readFinalStates())
+        .containsExactly("EXECUTED", "REFUSED", "REFUSED", "EXECUTED", "EXECUTED");
+    assertThat(started).containsExactly("slow-0", "slow-3", "slow-4");
+  }
+
+  private void assignGroups(ExecutorNode node, List<Integer> groups) {
+    MembershipChange.Builder change =
+        MembershipChanges.createMemberChange(
+            cluster.getConfig(),
+            node.getPrincipal(),
+            cluster.getConfig().getMember(node.getPrincipal()));
+    change.getMemberBuilder().getEntryBuilder().clearGroups().addAllGroups(groups);
+    new MembershipOperator(cluster).submitChange(change);
   }
 
   @Test
@@ -255,8 +340,9 @@ final class CommandClaimScenarioTest {
     assertThat(listStarted("slow")).isEqualTo(listTexts("slow", 8));
   }
 
-  @Test
-  void reportsAStallBehindTheClaimOfALostExecutor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAStallBehindTheClaimOfALostExecutor(boolean isBusy) {
     createCluster(1, ProtocolVersion.LATEST);
     ExecutorNode lost = startInstance(2, createOptions(2).withResourceFilter(_ -> true));
     commitCommands("slow", 1);
@@ -265,7 +351,7 @@ final class CommandClaimScenarioTest {
     first = startInstance(1, OPTIONS.withResourceFilter(_ -> true));
 
     for (int count = 0; count < 5; count++) {
-      commitCommands("idle", 1);
+      commitCommands("idle", isBusy ? 1 : 0);
       cluster.runFor(Duration.ofSeconds(2));
     }
 

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two instances of a shared consumer, and equipment whose commands a test completes. */
 final class ConsumerFailoverScenarioTest {
@@ -47,6 +48,7 @@ final class ConsumerFailoverScenarioTest {
   private SimulatedCluster cluster;
   private ExecutorNode first;
   private ExecutorNode second;
+  private RestoreOracle restoreOracle;
   private final List<ClaimedCommand> started = new ArrayList<>();
   private final List<CompletableFuture<CommandResult>> heldCommands = new ArrayList<>();
   private boolean holdsCommands;
@@ -213,29 +215,8 @@ final class ConsumerFailoverScenarioTest {
   @CsvSource({"true, true", "true, false", "false, true"})
   void runsNoRetryOfALostCommandBeforeTheReconciliation(
       boolean isRestarted, boolean isRecordLost, @TempDir Path directory) {
-    createInstances(ClusterPlan.createDefault(1));
-    var oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
-    cluster.getMonitor().setRestoreOracle(oracle);
-    var sampler = new RandomSampler(new SplittableRandom(1));
-    var membership = new MembershipOperator(cluster);
-    var workload = new RestoreWorkload(cluster, sampler, oracle, /* movesZones= */ false, _ -> {});
-    var operator = new RecoveryOperator(cluster, oracle, workload, membership, _ -> {});
-    var backups = new SimulatedBackups(cluster, sampler, oracle, 0);
-    RestoreSimulation.declareLedgerShard(cluster, membership);
+    MembershipOperator membership = loseExecutedCommand(isRecordLost, directory);
     List<ExecutorNode> nodes = List.of(first, second);
-    nodes.forEach(Node::start);
-    commitCommand("kept");
-    backups.createBackup();
-    if (isRecordLost) {
-      operator.loseExternalService();
-    }
-    commitCommand("lost");
-    backups.restartFromLastBackup();
-    assertThat(CommandOracle.listCommands(0, oracle.getChain(0))).hasSize(1);
-    do {
-      backups.startAcceptance();
-    } while (!operator.acceptRestores(directory, Set.of(0)));
-
     if (isRestarted) {
       nodes.forEach(Node::kill);
       nodes.forEach(Node::start);
@@ -252,8 +233,56 @@ final class ConsumerFailoverScenarioTest {
     commitCommand("new");
 
     assertThat(started).map(ClaimedCommand::text).containsExactly("kept", "lost", "new");
-    assertThat(readReport(CommandOracle.listCommands(0, oracle.getChain(0)).get(1)).getState())
+    assertThat(
+            readReport(CommandOracle.listCommands(0, restoreOracle.getChain(0)).get(1)).getState())
         .isEqualTo(CommandState.COMMAND_UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The restored group has no trace of the lost command",
+      withExceptions = IllegalStateException.class)
+  void runsNoRetryOfALostCommandAfterTheReconciliation(@TempDir Path directory) {
+    MembershipOperator membership = loseExecutedCommand(/* isRecordLost= */ true, directory);
+    cluster.runFor(Duration.ofSeconds(10));
+    reconcileCommands(membership);
+
+    Branch retry = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", "lost"));
+    scenario.awaitCommit(
+        cluster.getCoordinator(0).getClient().commit(Scenario.createId("lost"), List.of(retry)));
+    commitCommand("new");
+
+    // A failure of the setup is an AssertionError, which is not expected.
+    if (started.stream().filter(command -> command.text().equals("lost")).count() > 1) {
+      throw new IllegalStateException("the command has run twice");
+    }
+  }
+
+  /** Runs the commands "kept" and "lost", and restores the group from a backup between them. */
+  private MembershipOperator loseExecutedCommand(boolean isRecordLost, Path directory) {
+    createInstances(ClusterPlan.createDefault(1));
+    var oracle = new RestoreOracle(cluster.getMembership(), cluster.getMonitor().getViolations());
+    cluster.getMonitor().setRestoreOracle(oracle);
+    var sampler = new RandomSampler(new SplittableRandom(1));
+    var membership = new MembershipOperator(cluster);
+    var workload = new RestoreWorkload(cluster, sampler, oracle, /* movesZones= */ false, _ -> {});
+    var operator = new RecoveryOperator(cluster, oracle, workload, membership, _ -> {});
+    var backups = new SimulatedBackups(cluster, sampler, oracle, 0);
+    RestoreSimulation.declareLedgerShard(cluster, membership);
+    List.of(first, second).forEach(Node::start);
+    commitCommand("kept");
+    backups.createBackup();
+    if (isRecordLost) {
+      operator.loseExternalService();
+    }
+    commitCommand("lost");
+    backups.restartFromLastBackup();
+    assertThat(CommandOracle.listCommands(0, oracle.getChain(0))).hasSize(1);
+    do {
+      backups.startAcceptance();
+    } while (!operator.acceptRestores(directory, Set.of(0)));
+    restoreOracle = oracle;
+    return membership;
   }
 
   private void reconcileCommands(MembershipOperator membership) {
@@ -361,6 +390,23 @@ final class ConsumerFailoverScenarioTest {
 
     assertThat(first.getExecutor().getStatus(0).stallCause().orElseThrow())
         .contains("maxClaimedCommands=2", ClusterPlan.getZone(0) + "/crane");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An idle group has no heartbeats",
+      withExceptions = IllegalStateException.class)
+  void takesOverInAnIdleGroup() {
+    startInstances(ClusterPlan.createDefault(1));
+    scenario.commitCommands(0, 1, Duration.ofSeconds(10));
+
+    first.kill();
+    cluster.runFor(TAKEOVER_LIMIT);
+
+    // A failure of the setup is an AssertionError, which is not expected.
+    if (!second.isActive(0)) {
+      throw new IllegalStateException("the standby is not active");
+    }
   }
 
   @Test
