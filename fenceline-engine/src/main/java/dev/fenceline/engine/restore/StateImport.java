@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.group.GroupState;
 import dev.fenceline.engine.retention.AppliedCopies;
 import dev.fenceline.engine.zone.ZoneImport;
-import dev.fenceline.protocol.Reason;
 import dev.fenceline.protocol.RefusalException;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.wire.Applied;
@@ -15,7 +14,6 @@ import dev.fenceline.protocol.wire.StatePage;
 import dev.fenceline.protocol.wire.StateRecords;
 import dev.fenceline.protocol.wire.ZoneCopyState;
 import dev.fenceline.protocol.wire.ZoneCursor;
-import dev.fenceline.protocol.wire.ZoneDecision;
 import java.util.List;
 
 /** Gives a group that has restarted empty the pages of a {@link StateExport}. */
@@ -45,16 +43,12 @@ final class StateImport {
           page.getIndex(),
           progress.getStatePageCount());
     }
-    StateRecords records = parseRecords(page);
+    StateRecords records = ZoneImport.parsePage(page.getIndex(), () -> parseRecords(page));
     state.budget.addCost(page.getRecords().size());
-    state.redoLog.requireFlush();
     state.clock.observeTimestamp(records.getTimestamp());
     state.retention.raisePrunedBeforeDate(records.getPrunedBeforeDate());
     records.getActivatedMovesList().forEach(this::activateMove);
-    records.getCopied().getResourcesList().forEach(each -> ZoneImport.applyResource(state, each));
-    for (ZoneDecision decision : records.getCopied().getDecisionsList()) {
-      state.decisions.transfer.mergeRecord(decision, /* moveId= */ 0, state.group);
-    }
+    ZoneImport.applyRecords(state, records.getCopied(), /* moveId= */ 0);
     for (int index = 0; index < records.getPartsCount(); index++) {
       Applied part = records.getParts(index);
       state.decisions.recordCopiedPart(
@@ -88,22 +82,15 @@ final class StateImport {
     }
   }
 
-  private StateRecords parseRecords(StatePage page) throws RefusalException {
-    try {
-      StateRecords records = StateRecords.parseFrom(page.getRecords());
-      RestoreRequests.checkTimestamp(records.getTimestamp());
-      ZoneImport.checkRecords(state, records.getCopied(), _ -> true);
-      for (Applied part : records.getPartsList()) {
-        state.authorizer.checkDecision(part.getDecision());
-        RestoreRequests.checkVersions(part);
-      }
-      return records;
-    } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
-      throw new RefusalException(
-          ErrorCode.INVALID_ARGUMENT,
-          ReasonCode.ZONE_PAGE_INVALID,
-          page.getIndex(),
-          Reason.fromException(exception));
+  private StateRecords parseRecords(StatePage page)
+      throws InvalidProtocolBufferException, RefusalException {
+    StateRecords records = StateRecords.parseFrom(page.getRecords());
+    RestoreRequests.checkTimestamp(records.getTimestamp());
+    ZoneImport.checkRecords(state, records.getCopied(), _ -> true);
+    for (Applied part : records.getPartsList()) {
+      state.authorizer.checkDecision(part.getDecision());
+      RestoreRequests.checkVersions(part);
     }
+    return records;
   }
 }

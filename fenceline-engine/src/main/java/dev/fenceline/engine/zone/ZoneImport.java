@@ -28,6 +28,11 @@ import java.util.function.Predicate;
 
 /** Changes a copy of a zone that the group does not serve: it applies pages, and deletes them. */
 public final class ZoneImport {
+  /** Parses and checks the records of one page. */
+  public interface PageParser<T> {
+    T parseRecords() throws InvalidProtocolBufferException, RefusalException;
+  }
+
   private final GroupState state;
   private final ZoneMove move;
 
@@ -38,12 +43,8 @@ public final class ZoneImport {
 
   /** Throws, with nothing changed, if {@code page} is invalid. */
   void applyPage(ZonePage page) throws RefusalException {
-    ZoneRecords records = parseRecords(page);
-    state.redoLog.requireFlush();
-    records.getResourcesList().forEach(record -> applyResource(state, record));
-    for (ZoneDecision record : records.getDecisionsList()) {
-      state.decisions.transfer.mergeRecord(record, move.id(), state.group);
-    }
+    ZoneRecords records = parsePage(page.getIndex(), () -> parseRecords(page));
+    applyRecords(state, records, move.id());
     records.getCommitsList().forEach(name -> state.decisions.copies.retainName(move, name));
     state.zoneMoves.countPage(move, page.getRecords());
   }
@@ -55,16 +56,22 @@ public final class ZoneImport {
     row.setClearCursor(new Deletion(row.getClearCursor()).runStep());
   }
 
-  private ZoneRecords parseRecords(ZonePage page) throws RefusalException {
+  private ZoneRecords parseRecords(ZonePage page)
+      throws InvalidProtocolBufferException, RefusalException {
+    ZoneRecords records = ZoneRecords.parseFrom(page.getRecords());
+    checkRecords(state, records, name -> state.ownership.getShardMap().isMovedBy(name, move));
+    return records;
+  }
+
+  /** Refuses the page at {@code index} if {@code parser} finds it malformed. */
+  public static <T> T parsePage(long index, PageParser<T> parser) throws RefusalException {
     try {
-      ZoneRecords records = ZoneRecords.parseFrom(page.getRecords());
-      checkRecords(state, records, name -> state.ownership.getShardMap().isMovedBy(name, move));
-      return records;
+      return parser.parseRecords();
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
       throw new RefusalException(
           ErrorCode.INVALID_ARGUMENT,
           ReasonCode.ZONE_PAGE_INVALID,
-          page.getIndex(),
+          index,
           Reason.fromException(exception));
     }
   }
@@ -99,8 +106,16 @@ public final class ZoneImport {
     }
   }
 
-  /** Requires a flush of the redo log. */
-  public static void applyResource(GroupState state, ZoneResource record) {
+  /** Applies checked {@code records}. {@code moveId} is 0 if no move has copied them. */
+  public static void applyRecords(GroupState state, ZoneRecords records, int moveId) {
+    state.redoLog.requireFlush();
+    records.getResourcesList().forEach(record -> applyResource(state, record));
+    for (ZoneDecision record : records.getDecisionsList()) {
+      state.decisions.transfer.mergeRecord(record, moveId, state.group);
+    }
+  }
+
+  private static void applyResource(GroupState state, ZoneResource record) {
     Resource resource = state.resources.getResource(record.getResource());
     // With a version, a resource that has only a queued commit is listed, and so can be cleared.
     state.resources.adoptVersion(resource, Math.max(1, record.getVersion()));
