@@ -15,5 +15,6 @@
 It has a thread of its own, a queue of 256 searches, and 4 million steps, which cover every order of 16 effects, and 256 effects in three runs.
 
 **Still open.** A larger, finely interleaved part is found only by the gateway that ran the commit. Another one answers `NOT_LAUNCHED`, which tells the planner to commit with `branches`, as the Python client does by itself.
+That error looked like a refusal without an effect, so it now has `"outcome": "UNKNOWN"` (`GatewayIT.findsYesterdaysDecisionWithAnImplicitDate`). Status 504 was rejected: its documented remedy is to repeat the request, which would never end, and programs for 0.3.0 fall back to `branches` only on this code.
 
 **Tests.** `LaunchedIdSearchTest`, and `ZoneMoveIT` with a restarted gateway. `findsTheIdOfALargeBranchWithManySwitches` is expected to fail.

@@ -22,6 +22,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -155,9 +157,11 @@ class GatewayIT {
         .add(gateway.postJson("/v1/decisions/launch", request, 200).at("/branches/0/branch_id"));
     assertThat(gateway.postJson("/v1/decisions/commit", byId, 200).get("decision"))
         .isEqualTo(first);
-    assertThat(gateway.postJson("/v1/decisions/commit", byId, 409).get("code").asText())
+    JsonNode retry = gateway.postJson("/v1/decisions/commit", byId, 409);
+    assertThat(retry.get("code").asText())
         .as("equal effects are no conflict")
         .isEqualTo("NOT_LAUNCHED");
+    assertThat(retry.path("outcome").asText()).isEqualTo("UNKNOWN");
 
     Path file = Files.writeString(root.resolve("overnight.json"), winner.toString());
     Object[] command = {
@@ -388,6 +392,27 @@ class GatewayIT {
     commit.putArray("branch_ids").add(branchIds.getLast());
     assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("branch_id"))
         .isEqualTo(branchIds.getLast());
+  }
+
+  @Test
+  void givesACommitWithBranchIdsTheOutcomeOfAConcurrentAbort() throws Exception {
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      for (int index = 0; index < 40; index++) {
+        ObjectNode decision = createDecision("raced-" + index);
+        ObjectNode launch =
+            addBranch(decision.deepCopy(), createLease("T01/quay-1/berth-raced-" + index, 0, 1));
+        ObjectNode commit = decision.deepCopy();
+        commit
+            .putArray("branch_ids")
+            .add(gateway.postJson("/v1/decisions/launch", launch, 200).at("/branches/0/branch_id"));
+
+        Future<JsonNode> abort =
+            executor.submit(() -> gateway.postJson("/v1/decisions/abort", decision, 200));
+
+        assertThat(gateway.postJson("/v1/decisions/commit", commit, 200).get("outcome"))
+            .isEqualTo(abort.get().get("outcome"));
+      }
+    }
   }
 
   @Test

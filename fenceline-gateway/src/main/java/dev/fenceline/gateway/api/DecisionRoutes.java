@@ -296,11 +296,11 @@ public final class DecisionRoutes {
         || (!id.isDateImplicit() && shardMap.moves().isEmpty())) {
       return CompletableFuture.completedFuture(outcome);
     }
-    var notLaunched =
-        new Problem(
+    Problem notLaunched =
+        Problem.ofUnknownOutcome(
             409,
             "NOT_LAUNCHED",
-            "the launch has ended, and the decision with date=%d has committed branch %s; commit with branches to compare their effects with it"
+            "the launch has ended, and the decision with date=%d has committed branch %s, which may be one of branch_ids under another id; commit with branches to compare their effects with it"
                 .formatted(winner.decision().date(), winner.branchId()));
     if (shardMap.moves().isEmpty()) {
       throw notLaunched;
@@ -333,10 +333,11 @@ public final class DecisionRoutes {
             .filter(each -> each.getId().isDateImplicit() == id.isDateImplicit())
             .findFirst()
             .orElse(null);
-    CompletableFuture<Outcome> abort = launch == null ? client.abort(id) : launch.abort();
-    if (launch != null) {
-      launches.closeLaunch(launch);
-    }
+    // A concurrent commit with branch_ids needs the launch until the outcome is recorded.
+    CompletableFuture<Outcome> abort =
+        launch == null
+            ? client.abort(id)
+            : launch.abort().whenComplete((_, _) -> launches.closeLaunch(launch));
     return abort.thenApply(outcome -> finishDecision(id, outcome));
   }
 

@@ -20,11 +20,22 @@ public final class Problem extends RuntimeException {
 
   private final int status;
   private final String code;
+  private final boolean isOutcomeUnknown;
 
   public Problem(int status, String code, String detail) {
+    this(status, code, detail, /* isOutcomeUnknown= */ status == 504);
+  }
+
+  private Problem(int status, String code, String detail, boolean isOutcomeUnknown) {
     super(detail, null, false, false);
     this.status = status;
     this.code = code;
+    this.isOutcomeUnknown = isOutcomeUnknown;
+  }
+
+  /** Returns an error that does not claim that the request's branches have had no effect. */
+  public static Problem ofUnknownOutcome(int status, String code, String detail) {
+    return new Problem(status, code, detail, /* isOutcomeUnknown= */ true);
   }
 
   public static Problem fromFailure(Throwable failure) {
@@ -72,7 +83,7 @@ public final class Problem extends RuntimeException {
 
   public ObjectNode formatJson() {
     ObjectNode json = Json.MAPPER.createObjectNode();
-    if (status == 504) {
+    if (isOutcomeUnknown) {
       json.put("outcome", "UNKNOWN").put("reason", getMessage());
     }
     return json.put("title", HttpResponseStatus.valueOf(status).reasonPhrase())
