@@ -174,13 +174,19 @@ public final class ZoneMover {
   /**
    * Deletes the source's copy of a completed move, or the target's of a cancelled one.
    *
+   * @return false if the zone has returned and replaced that copy, and the source keeps the move's
+   *     pages since none of {@code backups} is of the target
    * @throws ConfigException if a completed move's target has none of {@code backups} from after it
    */
-  public void purgeCopy(ZoneMove move, List<BackupManifest> backups) throws IOException {
+  public boolean purgeCopy(ZoneMove move, List<BackupManifest> backups) throws IOException {
     int group = getCopyGroup(move);
     access.awaitMembership(group);
     ZoneTransfer transfer = new ZoneTransfer(this::runSteps, move);
     if (move.state() == ZoneMove.State.COMPLETED && !transfer.inspectSource().getIsCleared()) {
+      if (hasZoneReturned(move)
+          && backups.stream().noneMatch(backup -> backup.group() == move.target())) {
+        return false;
+      }
       ZoneMoveStatus target = transfer.inspectTarget();
       ZoneMovePreflight.checkBackups(
           access.getConfig(),
@@ -192,6 +198,18 @@ public final class ZoneMover {
       access.sleep(Duration.ofSeconds(CLEARED_BYTES_PER_STEP).dividedBy(options.bytesPerSecond()));
     }
     removeStaleOutages(move);
+    return true;
+  }
+
+  /** Returns whether later moves have brought all zones of {@code move} back to its source. */
+  private boolean hasZoneReturned(ZoneMove move) {
+    ZoneMove last = move;
+    for (ZoneMove later : access.getConfig().log().listZoneMoves()) {
+      if (last.target() != move.source() && last.isSupersededBy(later)) {
+        last = later;
+      }
+    }
+    return last.target() == move.source();
   }
 
   private void removeStaleOutages(ZoneMove move) throws IOException {

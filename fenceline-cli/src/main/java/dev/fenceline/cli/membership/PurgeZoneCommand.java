@@ -49,10 +49,11 @@ final class PurgeZoneCommand extends ZoneTransferCommand {
     List<String> problems = new ArrayList<>();
     for (ZoneMove move : ended) {
       try {
-        mover.purgeCopy(move, manifests);
         printLine(
-            "Group %d has deleted its copy from move %d."
-                .formatted(ZoneMover.getCopyGroup(move), move.id()));
+            (mover.purgeCopy(move, manifests)
+                    ? "Group %d has deleted its copy from move %d."
+                    : "The zone has since returned to group %d, which keeps only the pages of move %d. A backup of group %d would let this command delete them.")
+                .formatted(ZoneMover.getCopyGroup(move), move.id(), move.target()));
       } catch (ConfigException exception) {
         problems.add(exception.getMessage());
       }

@@ -3,6 +3,7 @@ package dev.fenceline.admin.restore;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.internal.query.Reversal;
 import dev.fenceline.protocol.ProtocolVersion;
@@ -108,6 +109,25 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
 
     assertThat(resumeGroups(List.of()).summary()).doesNotContain("lacks the zone");
     assertThat(readResource(2, ZONE + "/account").getResource().getBalance()).isOne();
+  }
+
+  @Test
+  void purgesWithoutABackupOfTheFormerTargetAfterTheZoneHasReturned() throws IOException {
+    planner.commitEffects(0, false, createLine(0));
+    ZoneMove first = moveZone(0, 1);
+    ZoneMove second = moveZone(1, 2);
+    assertThatThrownBy(() -> mover.purgeCopy(first, List.of())).hasMessageContaining("--backup");
+    ZoneMove third = moveZone(2, 0);
+
+    assertThat(mover.purgeCopy(first, List.of())).isFalse();
+
+    for (ZoneMove move : List.of(second, third)) {
+      assertThatThrownBy(() -> mover.purgeCopy(move, List.of())).hasMessageContaining("--backup");
+      purgeCopy(move);
+    }
+    purgeCopy(first);
+    assertThat(mover.purgeCopy(first, List.of())).isTrue();
+    assertThat(readResource(0, ZONE + "/account").getResource().getBalance()).isOne();
   }
 
   @Test
