@@ -59,6 +59,11 @@ class AbandonedRestoreIT {
     Path backup = root.resolve("backup");
     runCommand("backup", "--group=0", "--output", backup).getOutput();
     assertThat(commitLine("later").join()).isInstanceOf(Outcome.Committed.class);
+    // A backup keeps the block of "later" as committed only if another block follows it.
+    assertThat(client.abort(client.createDecisionId(ZONE, "last")).join())
+        .isInstanceOf(Outcome.Aborted.class);
+    // The acceptance refuses the record of a shard that the group has never answered.
+    awaitLedgerBalance(2);
     cluster.kill(replicas);
     for (Principal replica : replicas) {
       Files.move(cluster.getDirectory().getDataDirectory(replica), getOriginalDirectory(replica));
@@ -156,14 +161,46 @@ class AbandonedRestoreIT {
         .satisfies(archive -> assertThat(archive.resolve("log")).isNotEmptyDirectory());
   }
 
+  /** A replica that was filled from a backup may not vote, so it starts before the acceptance. */
+  @Test
+  void stopsARunningReplicaWithDroppedBlocksAtTheAcceptanceSoThatItRejoins() throws Exception {
+    Principal outdated = replicas.getFirst();
+    revertDirectories(List.of(outdated));
+    Path backup = root.resolve("dropped-backup");
+    runCommand("backup", "--group=0", "--index=0", "--final", "--output", backup).getOutput();
+    DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(outdated));
+    runCommand("restore", "--group=0", "--index=0", "--input=" + backup).getOutput();
+    cluster.startMember(outdated);
+    cluster.start(replicas.subList(1, 7));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> runCommand("cluster", "status").output().contains("has dropped"));
+    ProcessHandle process = cluster.getProcess(outdated).orElseThrow();
+
+    runCommand("group", "accept-restore", "--group=0", "--timeout-ms=" + TIMEOUT.toMillis())
+        .getOutput();
+
+    assertThat(process.onExit()).succeedsWithin(TIMEOUT);
+    cluster.start(List.of(outdated));
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> runCommand("cluster", "health", "--timeout-seconds=5").exitCode() == 0);
+  }
+
   private void assertCommitsAndDelivers() {
     assertThat(commitLine("new").join()).isInstanceOf(Outcome.Committed.class);
+    awaitLedgerBalance(3);
+    assertThat(runCommand("audit").getOutput()).contains("No conflict");
+  }
+
+  private void awaitLedgerBalance(int balance) {
     await()
         .atMost(TIMEOUT)
         .until(
-            () ->
-                runCommand("external", "read", ACCOUNT).parseOutput().path("balance").asInt() == 3);
-    assertThat(runCommand("audit").getOutput()).contains("No conflict");
+            () -> {
+              CommandResult read = runCommand("external", "read", ACCOUNT);
+              return read.exitCode() == 0 && read.parseOutput().path("balance").asInt() == balance;
+            });
   }
 
   /** Stops the whole group. */

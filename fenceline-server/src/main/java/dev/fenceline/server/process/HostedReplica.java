@@ -17,6 +17,7 @@ import dev.fenceline.protocol.runtime.FramePreparer;
 import dev.fenceline.protocol.wire.Evidence;
 import dev.fenceline.protocol.wire.OrderTimes;
 import dev.fenceline.protocol.wire.ReplicaStatus;
+import dev.fenceline.protocol.wire.Restore;
 import dev.fenceline.server.replica.Replica;
 import dev.fenceline.server.replica.ReplicaObserver;
 import dev.fenceline.server.storage.DataDirectory;
@@ -37,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -140,8 +142,9 @@ public final class HostedReplica {
     if (hasFailed()) {
       return;
     }
-    if (storage.isSuperseded(
-        network.getEnvironment().membership().getConfig().log().listRestores(principal.group()))) {
+    List<Restore> restores =
+        network.getEnvironment().membership().getConfig().log().listRestores(principal.group());
+    if (storage.isSuperseded(restores)) {
       resources.remove(storage);
       storage.close();
       archiveDirectory(directory, principal);
@@ -152,7 +155,7 @@ public final class HostedReplica {
       RestartMarker.checkNotSuperseded(
           storage.directory(), RestartMarker.getClaimPath(directory.getDataRoot(), principal));
     }
-    watchRestores(network, storage, principal.group());
+    watchRestores(network, storage, principal.group(), restores.size());
     ReplicaMetrics metrics =
         new ReplicaMetrics(network.getEnvironment().membership(), principal, storage);
     MemorySegment keyMemory = ServerJvm.allocateSecretPage();
@@ -211,15 +214,24 @@ public final class HostedReplica {
   }
 
   /** Fails as soon as the membership log has a restore that supersedes the data directory. */
-  private void watchRestores(NettyNode network, ReplicaStorage storage, int group) {
+  private void watchRestores(
+      NettyNode network, ReplicaStorage storage, int group, int startRestoreCount) {
     Membership membership = network.getEnvironment().membership();
     AtomicLong checkedEpoch = new AtomicLong();
+    AtomicInteger checkedRestoreCount = new AtomicInteger(startRestoreCount);
     Runnable check =
         () -> {
           long epoch = membership.getConfig().log().getRestartEpoch(group);
+          List<Restore> restores = membership.getConfig().log().listRestores(group);
           try {
             if (checkedEpoch.getAndSet(epoch) != epoch && !storage.log().mayHaveLostRecords()) {
               RestartMarker.checkNotSuperseded(storage.directory(), epoch);
+            }
+            if (checkedRestoreCount.getAndSet(restores.size()) != restores.size()
+                && storage.isSuperseded(restores)) {
+              throw new ConfigException(
+                  storage.directory().getPath()
+                      + " has blocks that a restore of the group has dropped; the next start sets them aside, and rejoins");
             }
           } catch (IOException | ConfigException exception) {
             abort(exception);
