@@ -2,6 +2,7 @@ package dev.fenceline.admin.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.protocol.Limits;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move of a zone whose resources have many blocked windows, and change during each step. */
 class BusyZoneMoveTest extends RecoveryTestBase {
@@ -24,6 +26,7 @@ class BusyZoneMoveTest extends RecoveryTestBase {
   private ZoneMove move;
   private int requestedPageCount;
   private long freezeEndMs;
+  private long frozenPageMs = 100;
   private int leaseCommitsPerPage;
 
   @BeforeEach
@@ -43,7 +46,7 @@ class BusyZoneMoveTest extends RecoveryTestBase {
         mover.startMove(
             ZoneMoveStart.newBuilder().setSelector("T01/z0").setSource(0).setTarget(1).build());
     // One commit of 64 ledger lines and one second for each requested page. In a freeze, which
-    // lasts one second and refuses the commits, a page takes 100 ms.
+    // lasts one second and refuses the commits, a page takes frozenPageMs.
     access.isStepLost =
         step -> {
           if (step.hasFreeze()) {
@@ -51,7 +54,7 @@ class BusyZoneMoveTest extends RecoveryTestBase {
           }
           if (step.hasExportPageIndex()) {
             assertThat(++requestedPageCount).as("the requested pages").isLessThan(200);
-            cluster.timeMs += cluster.timeMs < freezeEndMs ? 100 : 1_000;
+            cluster.timeMs += cluster.timeMs < freezeEndMs ? frozenPageMs : 1_000;
             planner.commitEffects(
                 0,
                 false,
@@ -81,11 +84,46 @@ class BusyZoneMoveTest extends RecoveryTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The freeze expires before its last page is copied",
+      withExceptions = IOException.class)
+  void movesAZoneUnderLoadWhosePagesTakeAsLongAsAFreeze() throws IOException {
+    frozenPageMs = 1_000;
+    try {
+      assertThat(mover.finishMove(move).move().state()).isEqualTo(ZoneMove.State.COMPLETED);
+    } catch (IOException exception) {
+      assertThat(exception).hasMessageContaining("still serves T01/z0");
+      throw exception;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither group records how far the names have been copied",
+      withExceptions = AssertionError.class)
+  void continuesTheCopyOfALongHistoryAfterAnInterruption() throws IOException {
+    commitLongHistory();
+    access.isStepLost = step -> step.getRecordCommits().getIsLast();
+    if (catchIOException(() -> mover.finishMove(move)) == null) {
+      throw new IllegalStateException("the move was not interrupted");
+    }
+    access.isStepLost = _ -> false;
+    access.rounds.clear();
+
+    mover.finishMove(move);
+
+    assertThat(
+            access.rounds.stream()
+                .flatMap(List::stream)
+                .mapToInt(step -> step.getRecordCommits().getCommitsCount())
+                .sum())
+        .isLessThan(2_500);
+  }
+
+  @Test
   void sendsTheNamesOfALongHistoryInFewRoundTrips() throws IOException {
     access.isStepLost = _ -> false;
-    for (int index = 0; index < 2_500; index++) {
-      planner.commitEffects(0, false, new Effect.PostLedgerLine("T01/z0/fees", 1, 0, ""));
-    }
+    commitLongHistory();
 
     mover.finishMove(move);
 
@@ -95,6 +133,12 @@ class BusyZoneMoveTest extends RecoveryTestBase {
         .flatExtracting(steps -> steps)
         .flatExtracting(step -> step.getRecordCommits().getCommitsList())
         .hasSize(RESOURCE_COUNT + 2_500);
+  }
+
+  private void commitLongHistory() {
+    for (int index = 0; index < 2_500; index++) {
+      planner.commitEffects(0, false, new Effect.PostLedgerLine("T01/z0/fees", 1, 0, ""));
+    }
   }
 
   /** Adds half a page. */

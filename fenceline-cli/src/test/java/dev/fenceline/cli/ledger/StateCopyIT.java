@@ -3,6 +3,8 @@ package dev.fenceline.cli.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.fenceline.admin.zone.NetworkZoneMoveAccess;
+import dev.fenceline.admin.zone.ZoneMover;
 import dev.fenceline.cli.CommandResult;
 import dev.fenceline.cli.Main;
 import dev.fenceline.cli.cluster.LocalCluster;
@@ -25,6 +27,7 @@ import dev.fenceline.protocol.wire.CommandState;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ResourceAnswer;
 import dev.fenceline.protocol.wire.ResourceQuery;
+import dev.fenceline.protocol.wire.ZoneMoveStart;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +47,16 @@ class StateCopyIT {
   private static final String BERTH = ZONE + "/berth";
   private static final Principal SHARD = Principal.ofConsumer(0);
   private static final int LEASE_COUNT = 1_200;
+  private static final Map<Setting, Long> SHORT_RETENTION =
+      Map.of(
+          Setting.MIN_FREE_DISK_BYTES,
+          0L,
+          Setting.RETENTION_SECONDS,
+          10L,
+          Setting.DATE_GRANULARITY_SECONDS,
+          1L,
+          Setting.MAX_ATTEMPT_LIFETIME_MS,
+          5_000L);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path root;
@@ -53,17 +66,7 @@ class StateCopyIT {
 
   @Test
   void startsFromACopyThatIsTakenUnderLoad() throws Exception {
-    Map<Setting, Long> settings =
-        Map.of(
-            Setting.MIN_FREE_DISK_BYTES,
-            0L,
-            Setting.RETENTION_SECONDS,
-            10L,
-            Setting.DATE_GRANULARITY_SECONDS,
-            1L,
-            Setting.MAX_ATTEMPT_LIFETIME_MS,
-            5_000L);
-    try (LocalCluster cluster = LocalCluster.initialize(root, 1, 1, 1, settings);
+    try (LocalCluster cluster = LocalCluster.initialize(root, 1, 1, 1, SHORT_RETENTION);
         FencelineClient client =
             FencelineClient.open(
                 root, Principal.ofCoordinator(0), ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
@@ -136,6 +139,49 @@ class StateCopyIT {
                     .getState())
             .isEqualTo(CommandState.COMMAND_UNKNOWN);
       }
+    }
+  }
+
+  /** Pins a known issue: the blocks that may have the move's pages are pruned. */
+  @Test
+  void copiesTheTargetOfAMoveThatIsOpenPastTheRetentionOnlyOnceItIsCancelled() throws Exception {
+    try (LocalCluster cluster = LocalCluster.initialize(root, 2, 1, 1, SHORT_RETENTION);
+        FencelineClient client =
+            FencelineClient.open(
+                root, Principal.ofCoordinator(0), ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
+      cluster.startWithoutGateway();
+      int target = client.getConfig().getGroup(ZONE);
+      String movingZone =
+          IntStream.range(0, 100)
+              .mapToObj(index -> ZONE + index)
+              .filter(zone -> client.getConfig().getGroup(zone) != target)
+              .findFirst()
+              .orElseThrow();
+      try (var access = new NetworkZoneMoveAccess(cluster.getDirectory(), TIMEOUT)) {
+        new ZoneMover(access, new ZoneMover.Options(1 << 20, TIMEOUT, TIMEOUT), (_, _) -> {})
+            .startMove(
+                ZoneMoveStart.newBuilder()
+                    .setSelector(movingZone)
+                    .setSource(1 - target)
+                    .setTarget(target)
+                    .build());
+      }
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                commitEffects(client, List.of(new Effect.PostLedgerLine(BERTH, 1, 0, "")));
+                return client.readHistory(BERTH, 1, 1).join().prunedVersion() > 10;
+              });
+      cluster.killMember(SHARD);
+      Object[] copy = {
+        "external", "copy-state", "--directory", root, "--index=0", "--group", target
+      };
+
+      assertThat(CommandResult.runCommand(copy).errors()).contains("the copy would lack its pages");
+
+      CommandResult.runCommand("zone", "move", movingZone, "--cancel", "--directory", root);
+      CommandResult.runCommand(copy).getOutput();
     }
   }
 

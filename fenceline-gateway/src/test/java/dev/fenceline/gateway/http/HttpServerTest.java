@@ -186,6 +186,19 @@ class HttpServerTest {
     assertThat(readHead(sendText(request + "\r\n"))).startsWith("HTTP/1.1 200");
   }
 
+  /** The server acts as each gateway in turn. A hop has the count of groups, and not their ids. */
+  @Test
+  void returnsARequestToTheFirstGatewayIfTheSecondLacksAnyOneGroupToo() throws IOException {
+    unreachableGroupCount = 1;
+    String request =
+        "GET /wait HTTP/1.1\r\nAuthorization: Bearer token\r\nFenceline-Hop: %s\r\n\r\n";
+
+    assertThat(readHead(sendText(request.formatted("first"))))
+        .contains("X-Accel-Redirect: @second", "Fenceline-Hop: second 1\r\n");
+    assertThat(readHead(sendText(request.formatted("second 1"))))
+        .contains("X-Accel-Redirect: @last");
+  }
+
   @Test
   void endsAProxysStreamOnceAGroupIsUnreachable() throws IOException {
     Socket socket =

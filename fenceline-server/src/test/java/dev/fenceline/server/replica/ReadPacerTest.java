@@ -10,6 +10,7 @@ import dev.fenceline.protocol.wire.Query;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads on an event loop whose clock advances with their work. */
 class ReadPacerTest {
@@ -59,6 +60,21 @@ class ReadPacerTest {
     assertThatExceptionOfType(RefusalException.class)
         .isThrownBy(() -> addReads(0, Query.KindCase.HISTORY, SLOW_NANOS, 1))
         .matches(refusal -> refusal.getRefusal().getCode() == ErrorCode.RESOURCE_EXHAUSTED);
+  }
+
+  /** The reader's default timeout has ended each read of the burst. */
+  @Test
+  @ExpectedToFail(
+      value = "A replica does not learn that a reader has abandoned a queued read",
+      withExceptions = RefusalException.class)
+  void admitsAReadAfterABurstOfItsFlowHasTimedOut() throws RefusalException {
+    addReads(0, Query.KindCase.HISTORY, SLOW_NANOS, 600);
+    loop.runFor(15 * SECOND_NANOS);
+
+    Read later = addReads(0, Query.KindCase.HISTORY, FAST_NANOS, 1);
+
+    loop.runFor(SECOND_NANOS);
+    assertThat(finishedReads).contains(later);
   }
 
   @Test

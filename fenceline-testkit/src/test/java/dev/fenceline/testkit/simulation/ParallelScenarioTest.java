@@ -21,9 +21,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attempts on which all groups vote at once. Group 0 is the home. */
 final class ParallelScenarioTest {
@@ -71,6 +73,26 @@ final class ParallelScenarioTest {
     assertThat(scenario.awaitCommit(abort).branchId()).isEqualTo(committed.branchId());
     assertThat(scenario.awaitResult(rival)).isInstanceOf(Outcome.Conflict.class);
     scenario.awaitSettlement();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The participant's vote may have committed the attempt, and only it can tell",
+      withExceptions = CompletionException.class)
+  void answersALookupFromTheHomeGroupAloneWhileAnAttemptAwaitsAVote() {
+    scenario.dropFrames((_, receiver, frame) -> receiver.group() == 1 && frame.hasSubmit());
+    var _ = scenario.startParallelCommit("call", Scenario.createLease("a", 0, 1));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getLeader(0).getStatus().getReservationCount()).isOne();
+
+    var lookup = cluster.getCoordinator(1).getClient().readOutcome(Scenario.createId("call"));
+
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(lookup).isDone();
+    if (lookup.isCompletedExceptionally()) {
+      assertThat(lookup.exceptionNow()).hasMessageContaining("waiting for 5 answers from group=0");
+    }
+    assertThat(lookup.join()).isEmpty();
   }
 
   @Test
