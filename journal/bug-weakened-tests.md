@@ -43,7 +43,10 @@ CI ran 1 of 8 black-box scenarios and 6 of 53 planted bugs. No scenario broke a 
 | **Seeds for the 18 that fail over a tenth of them, and a directed test for the other 35** | 4 to 55 s each on a busy machine. `no-timestamp-proof` needed a new test. |
 
 A directed test does not show that *random seeds* find a bug, so a review by a model put back 4 of the 5 searches that CI had run, as `planted-bugs.seeds-NAME`. They took 682, 339, 6 and 6 seeds.
-The fifth, `read-after-snapshot`, passed 6,521 `catch_up` seeds on `cd20924c`. On `0b11b380` it failed 2 of about 1,360, and at first 8 of 2,000. The cause of that decline is unknown.
+The fifth, `read-after-snapshot`, passed 6,521 `catch_up` seeds on `cd20924c`. On `0b11b380` it failed 2 of about 1,360, and at first 8 of 2,000. The simulator was not at fault, but the patch.
+It resumed the waiting reads inside `restartWaiters`, and `33349260` moved that call before the snapshot's load, so most reads got their answer from the old, correct state. The patch still applied, and its directed test saw only the unsolicited snapshot.
+My first guess was that reads rarely wait at such an installation any more. A counter refuted it: 123 installations in 600 seeds had a waiter and dropped an executed block. The patch now resumes after the load, and fails 32 of 2,000 seeds, first the 54th.
+Its search is back in CI, and its directed test is now the one that sees the stale answer.
 
 The peak runs at 300/s in CI, since 2,000/s takes the whole machine for 17 minutes. It no longer runs `fenceline train`, which would change the jars' directory under the other jobs.
 
