@@ -194,9 +194,20 @@ def check_histories(cluster: Cluster) -> None:
     print(cluster.run_command(cluster.new, "check --history " + histories))
 
 
+def start_with_both_builds(cluster: Cluster) -> None:
+    """Before their first votes, the new replicas send the ids of their logs to old peers."""
+    new_replicas = list_replicas((5, 6))
+    cluster.run_command(cluster.new, "cluster start --only " + ",".join(new_replicas))
+    cluster.run_command(cluster.old, "cluster start --wait-active")
+    cluster.restart_members(cluster.old, new_replicas)
+    for replica in list_replicas(tuple(range(GROUP_SIZE))):
+        log = (cluster.root / f"cluster/logs/{replica}.log").read_text()
+        assert "sent an invalid message" not in log and "does not vote" not in log, log
+
+
 def run_phases(cluster: Cluster) -> None:
     old, new = cluster.old, cluster.new
-    cluster.run_command(old, "cluster start")
+    start_with_both_builds(cluster)
     with cluster.run_load(old, new):
         for name, launcher, killed_group, services in (
             ("Upgrading", new, 0, [SHARD, GATEWAY]),

@@ -100,6 +100,19 @@ class SharedProcessIT {
     runClusterCommand("start", bundle, "--wait-active").getOutput();
   }
 
+  /** A JVM has one heap, and cannot tell which replica has filled it. */
+  @Test
+  void endsBothReplicasAtTheFirstOutOfMemoryError() throws Exception {
+    runClusterCommand("start", bundle).getOutput();
+    String pid = readReplica(first).get("pid").asText();
+    assertThat(readReplica(second).get("pid").asText()).isEqualTo(pid);
+
+    Process jcmd =
+        new ProcessBuilder(System.getProperty("java.home") + "/bin/jcmd", pid, "VM.flags").start();
+
+    assertThat(jcmd.inputReader().readAllAsString()).contains("-XX:+ExitOnOutOfMemoryError");
+  }
+
   @Test
   void startsAReplicaWhoseNeighborCannotStart() throws Exception {
     var member = directory.getConfig().getMember(first);

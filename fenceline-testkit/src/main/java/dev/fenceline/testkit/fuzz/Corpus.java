@@ -15,6 +15,8 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.RequestBatch;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.SnapshotRows;
+import dev.fenceline.protocol.wire.ZonePage;
+import dev.fenceline.protocol.wire.ZoneRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +60,10 @@ final class Corpus {
       return value instanceof Message message ? message : null;
     }
     String option = FieldRule.getLimit(field).getContent();
-    Message empty = CONTENT_TYPES.get(option.isEmpty() ? field.getName() : option);
+    Message empty =
+        field.getContainingType().equals(ZonePage.getDescriptor())
+            ? ZoneRecords.getDefaultInstance()
+            : CONTENT_TYPES.get(option.isEmpty() ? field.getName() : option);
     try {
       return empty == null ? null : empty.getParserForType().parseFrom(bytes);
     } catch (InvalidProtocolBufferException _) {

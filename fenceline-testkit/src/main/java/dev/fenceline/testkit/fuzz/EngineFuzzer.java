@@ -62,7 +62,7 @@ public record EngineFuzzer(
         unstoredIndex = output.checkpoint() == null ? unstoredIndex : index + 1;
       }
     }
-    var outcomes = new OutcomeCheck(RetentionPolicy.fromConfig(config), group, violations);
+    var outcomes = new OutcomeCheck(RetentionPolicy.fromConfig(config), group, chain, violations);
     var engines = new ComparedEngines(createEngine, rows, violations, outcomes, random);
     blocks.subList(unstoredIndex, forkIndex).forEach(engines::executeBlock);
     var foreign = new ForeignRequests(config, group, keyrings);

@@ -15,7 +15,10 @@ import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks that one group keeps each outcome that it has certified, and for as long as promised. */
 final class OutcomeCheck {
@@ -23,9 +26,22 @@ final class OutcomeCheck {
   private final int group;
   private final Violations violations;
   private final Map<DecisionKey, Verdict> verdicts = new HashMap<>();
+  private final Set<ByteString> genuinePages;
   private long clockSeconds;
 
-  OutcomeCheck(RetentionPolicy policy, int group, Violations violations) {
+  /** A group trusts the outcomes in the operator's pages. */
+  private boolean hasForgedPage;
+
+  /** {@code chain} has the results of the run that the checked blocks continue. */
+  OutcomeCheck(RetentionPolicy policy, int group, List<BlockResults> chain, Violations violations) {
+    genuinePages =
+        chain.stream()
+            .flatMap(block -> block.getResultsList().stream())
+            .filter(result -> StreamBlock.getKind(result) == Result.KindCase.ZONE_MOVE)
+            .map(
+                result ->
+                    StreamBlock.parseResult(result).getZoneMove().getImportedPage().getRecords())
+            .collect(Collectors.toSet());
     this.policy = policy;
     this.group = group;
     this.violations = violations;
@@ -41,6 +57,12 @@ final class OutcomeCheck {
     for (ParsedBatch batch : block.batches()) {
       for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
         Result result = StreamBlock.parseResult(replies.next());
+        hasForgedPage |=
+            result.getZoneMove().hasImportedPage()
+                && !genuinePages.contains(result.getZoneMove().getImportedPage().getRecords());
+        if (hasForgedPage) {
+          continue;
+        }
         if (result.getVerdict().hasOutcome()) {
           checkVerdict(result.getVerdict());
         } else if (result.hasRead()) {

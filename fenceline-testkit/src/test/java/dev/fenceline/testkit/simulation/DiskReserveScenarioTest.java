@@ -335,11 +335,47 @@ final class DiskReserveScenarioTest {
       scenario.cluster.listReplicas(0).forEach(Node::kill);
       scenario.cluster.listReplicas(0).forEach(Node::start);
       scenario.cluster.runFor(Duration.ofSeconds(5));
-      offerCommits(400, 500);
+      offerCommits(1, 400, 500);
     }
     assertDiskFull(runCommit(1));
     assertThat(runCommit(0)).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
     assertThat(measureStateBytes()).isBetween(CAPACITY_BYTES * 8 / 9, CAPACITY_BYTES);
+  }
+
+  /** The second one's quota includes {@code min_free_disk_bytes}, which is more than is left. */
+  @Test
+  void refusesEveryCoordinatorAfterTwoHaveFloodedInTurn() {
+    fillDisksFromCoordinator1();
+    offerCommits(2, 400, 500);
+
+    assertThat(runCommit(0).exceptionNow()).hasMessageContaining("nearly full");
+  }
+
+  /**
+   * The coordinator ignores the replicas' hints, and a leader with ample space ignores the quota.
+   */
+  @Test
+  void commitsBeyondTheQuotaUnderALeaderThatIgnoresIt() {
+    fillDisksFromCoordinator1();
+    scenario
+        .cluster
+        .getCoordinator(1)
+        .getProcess()
+        .setInboundRewriter(
+            frame ->
+                frame.hasLaunchReply()
+                    ? frame.toBuilder()
+                        .setLaunchReply(
+                            frame.getLaunchReply().toBuilder().clearIsDiskShareExhausted())
+                        .build()
+                    : frame);
+    scenario.cluster.runFor(Duration.ofSeconds(2));
+    assertDiskFull(runCommit(1));
+
+    scenario.cluster.getLeader(0).getStore().setFreeDiskBytes(100 * CAPACITY_BYTES);
+    scenario.cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(runCommit(1)).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
   }
 
   @Test
@@ -389,15 +425,15 @@ final class DiskReserveScenarioTest {
   }
 
   private void fillDisksFromCoordinator1() {
-    offerCommits(0, 400);
+    offerCommits(1, 0, 400);
   }
 
-  /** Each commit of coordinator 1 stores about 1.8 kB. */
-  private void offerCommits(int fromIndex, int toIndex) {
+  /** Each commit stores about 1.8 kB. */
+  private void offerCommits(int coordinator, int fromIndex, int toIndex) {
     var command = new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/crane", "x".repeat(1000));
     Branch branch = Branch.of(Collections.nCopies(8, command).toArray(Effect[]::new));
     for (int index = fromIndex; index < toIndex; index++) {
-      var call = scenario.startCommit(1, "large-" + index, branch);
+      var call = scenario.startCommit(coordinator, "large-" + index, branch);
       scenario.cluster.runUntil(Scenario.TIMEOUT, "the call completes", call::isDone);
       scenario.cluster.runFor(Duration.ofSeconds(1));
       updateFreeSpace();

@@ -130,6 +130,27 @@ final class FailoverScenarioTest {
     assertThat(scenario.cluster.getEpoch(0)).isEqualTo(1);
   }
 
+  /** A quorum of exactly 5 hides no follower's pause. */
+  @Test
+  void waitsForAFollowersPauseOnlyAfterTheLossOfASite() {
+    runLoadWithAPausedFollower();
+    assertThat(takeWorstLatency()).isLessThan(MAX_FAILOVER_LATENCY);
+
+    scenario.cluster.listReplicas(0).subList(5, 7).forEach(Node::kill);
+    runLoadWithAPausedFollower();
+    assertThat(takeWorstLatency()).isGreaterThan(Duration.ofMillis(90));
+  }
+
+  /** Pauses one follower for 100 ms. */
+  private void runLoadWithAPausedFollower() {
+    runLoad(200);
+    latencies.clear();
+    scenario.cluster.getReplica(0, 3).getProcess().pause();
+    runLoad(10);
+    scenario.cluster.getReplica(0, 3).getProcess().resume();
+    runLoad(10);
+  }
+
   private void delayLinks(Principal source, List<Principal> destinations, int delayMs) {
     scenario
         .cluster

@@ -6,8 +6,10 @@ import dev.fenceline.client.Branch;
 import dev.fenceline.client.Decision;
 import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.runtime.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,51 @@ final class PageLoadScenarioTest {
   @Test
   void pacesCommitsWhosePagesWereEvictedSinceTheirLaunch() {
     storeCalendars(150);
+    commitAfterEviction();
+
+    assertThat(scenario.measureCommit(0)).isLessThan(Duration.ofMillis(50));
+    assertThat(scenario.measureCommit(1)).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(9));
+    assertThat(scenario.measureCommit(1)).isLessThan(Duration.ofMillis(50));
+  }
+
+  /**
+   * The bookings read 2,000 pages inside their blocks, which 300 a second would spread over 6 s.
+   */
+  @Test
+  void doesNotPaceABurstOfUpTo10SecondsOfPageLoads() {
+    storeCalendars(300);
+    long startNanos = scenario.cluster.getQueue().getNowNanos();
+
+    commitAfterEviction();
+    scenario.measureCommit(1);
+
+    assertThat(Duration.ofNanos(scenario.cluster.getQueue().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(1_500));
+  }
+
+  /** Without the follower, the same commit waits for over 1 s. */
+  @Test
+  void doesNotPaceTheCommitsThatAFaultyFollowerForwards() {
+    storeCalendars(150);
+    commitAfterEviction();
+    Connection toLeader =
+        scenario.cluster.getReplica(0, 6).getProcess().getConnection(Principal.ofReplica(0, 0));
+    scenario.dropFrames(
+        (sender, receiver, frame) ->
+            sender.equals(Principal.ofCoordinator(1))
+                && receiver.equals(toLeader.getPeer())
+                && frame.hasSubmit()
+                && toLeader.send(frame));
+    long decisionCount = scenario.cluster.getLeader(0).getStatus().getCommittedDecisionCount();
+
+    var _ = scenario.startCommand(1);
+    scenario.cluster.runFor(Duration.ofMillis(200));
+
+    assertThat(scenario.cluster.getLeader(0).getStatus().getCommittedDecisionCount())
+        .isEqualTo(decisionCount + 1);
+  }
+
+  private void commitAfterEviction() {
     FencelineClient client = scenario.cluster.getCoordinator(1).getClient();
     List<Decision> decisions =
         IntStream.range(0, BOOKING_COUNT)
@@ -76,10 +123,6 @@ final class PageLoadScenarioTest {
     decisions.stream().map(Decision::commit).toList().forEach(scenario::awaitCommit);
     // The followers learn that the block is committed.
     scenario.cluster.runFor(Duration.ofMillis(200));
-
-    assertThat(scenario.measureCommit(0)).isLessThan(Duration.ofMillis(50));
-    assertThat(scenario.measureCommit(1)).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(9));
-    assertThat(scenario.measureCommit(1)).isLessThan(Duration.ofMillis(50));
   }
 
   private List<CompletableFuture<Outcome>> startBookings() {

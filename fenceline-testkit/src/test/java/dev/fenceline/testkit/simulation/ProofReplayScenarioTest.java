@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faulty replicas send group 0 many distinct proofs of other groups. */
 final class ProofReplayScenarioTest {
@@ -129,6 +130,19 @@ final class ProofReplayScenarioTest {
     }
     commitInFirstEpoch();
     assertThat(blockBatchCounts.stream().max(Integer::compare).orElseThrow()).isBetween(1, 40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A proof is verified on arrival, since it may be the evidence of a fork",
+      withExceptions = AssertionError.class)
+  void verifiesAtMostHalfOfAFloodFromAnotherGroupsMember() {
+    for (int count = 0; count < PROOF_COUNT; count++) {
+      sendResults(cluster.getReplica(1, 6), List.of(cluster.getLeader(0)));
+    }
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(leaderVerifiedProofs.size()).isLessThan(PROOF_COUNT / 2);
   }
 
   @Test

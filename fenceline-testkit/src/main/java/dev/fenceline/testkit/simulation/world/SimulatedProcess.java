@@ -148,7 +148,7 @@ public final class SimulatedProcess implements Scheduler, Network {
     }
   }
 
-  Endpoint getEndpoint() {
+  public Endpoint getEndpoint() {
     return Objects.requireNonNull(endpoint);
   }
 
