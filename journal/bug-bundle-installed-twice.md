@@ -18,7 +18,7 @@ The sync was removed, since the one before the peer's next commit vote covers th
 It votes only after 4 peers have answered its probe, and a probe carries that status, so they all have the id. A second copy has another one, and 2 of its 4 answers come from those peers.
 The id is a digest of the log's salt, which is durable before the first message. An id in a log record would have needed a sync at each first start, or a power loss could make a replica look like its own second copy.
 My first version signed it as a prepare vote, which the tests' vote checker rightly took for a contradiction, so it has its own signature domain.
-It adds no message and no sync. Release 0.3.0 ignores a vote at sequence 0. The simulator's logs have no id, since none of its faults formats a disk again.
+It adds no message and no sync. Release 0.3.0 ignores a vote at sequence 0, in a status and in the reply to a probe, so the id needs no protocol version. `bin/verify upgrade` starts its cluster with both releases to check that. The simulator's logs have no id, since none of its faults formats a disk again.
 
 **Cost.** A second copy rejoins also if the first one only started, and never voted. Three such hosts leave a new group without a quorum, until all 7 are installed again.
 

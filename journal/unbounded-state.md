@@ -18,4 +18,7 @@ Only the operator knows that a member is gone, and `member revoke` says so. `Ret
 
 A group accepts a lease for any window, also a past one. If it forgot an ended lease, a read of that window would show it as free, a second holder could book it, and a release or a compensation would fail.
 Refusing past windows would prevent the double booking, but breaks programs that record what has happened, and those whose calendars do not count Unix seconds.
+
+The smallest version was built and dropped: each new lease removed up to 2 of its calendar that had ended before the pruned date. Only about a fifth of the seeds prune, and 5 of 200 failed.
+Two broke the commit order, one of them with a double booking. In two a read lacked leases, and in one the replicas threw, because a reserved release had lost its lease. The last has a fix, but the others are what pruning means, and 0.3.0 promises that leases stay.
 So a limit would have to be a new setting. `RetentionTest.prunesALeaseThatEnded100RetentionsAgo` is expected to fail.
