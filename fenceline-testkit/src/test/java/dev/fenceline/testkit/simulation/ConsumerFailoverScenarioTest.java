@@ -14,7 +14,10 @@ import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.runtime.Scheduler;
 import dev.fenceline.protocol.wire.BlockResults;
 import dev.fenceline.protocol.wire.CommandReport;
+import dev.fenceline.protocol.wire.CommandScope;
 import dev.fenceline.protocol.wire.CommandState;
+import dev.fenceline.protocol.wire.FailoverResult;
+import dev.fenceline.protocol.wire.FailoverUpdate;
 import dev.fenceline.protocol.wire.MembershipChange;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.testkit.byzantine.Behavior;
@@ -119,6 +122,32 @@ final class ConsumerFailoverScenarioTest {
 
     assertThat(first.isActive(0)).isTrue();
     assertThat(second.isActive(0)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The stall alarms watch the acknowledgement, which must keep a running command's block",
+      withExceptions = IllegalStateException.class)
+  void acknowledgesNewCommitsBesideALongCommand() {
+    startInstances(ClusterPlan.createDefault(1));
+    holdsCommands = true;
+    scenario.commitCommands(0, 1, Duration.ofSeconds(1));
+    holdsCommands = false;
+    long longCommandSequence = getChain().size();
+    Branch branch = Branch.of(new Effect.ExternalCommand(ClusterPlan.getZone(0) + "/gate", "open"));
+    scenario.awaitCommit(scenario.startCommit(0, "open", branch));
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(started).map(ClaimedCommand::text).containsExactly("command-0", "open");
+
+    FailoverUpdate read =
+        FailoverUpdate.newBuilder().setSharedConsumer(1).setScope(CommandScope.SCOPE_ALL).build();
+    FailoverResult result = scenario.awaitResult(first.getConsumer().submitFailoverUpdate(0, read));
+
+    // A failure of the setup is an AssertionError, which is not expected.
+    if (result.getAcknowledgedSequence() <= longCommandSequence) {
+      throw new IllegalStateException("the acknowledgement has stalled");
+    }
   }
 
   @Test
