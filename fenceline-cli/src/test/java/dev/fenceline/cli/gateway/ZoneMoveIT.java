@@ -57,9 +57,6 @@ class ZoneMoveIT {
   private static final String OTHER_CRANE = "T01/test-bank/crane";
   private static final String OTHER_ACCOUNT = "T01/test-bank/account";
 
-  /** On 4 cores, cold JVMs refuse a part of the load before any move has begun. */
-  private static final Duration WARMUP = Duration.ofSeconds(25);
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path root;
 
@@ -108,12 +105,8 @@ class ZoneMoveIT {
         CompletableFuture.supplyAsync(
             () ->
                 runCommand(
-                    "bench --profile hot-berth --rate 40 --hot-berth-rate 60 --seconds %d --warmup-seconds %d --think-ms 0:500 --timeout-ms 60000 --history %s --report %s"
-                        .formatted(
-                            WARMUP.toSeconds() + 30,
-                            WARMUP.toSeconds(),
-                            root.resolve("history"),
-                            root.resolve("report.json"))));
+                    "bench --profile hot-berth --rate 40 --hot-berth-rate 60 --seconds 30 --warmup-seconds 0 --think-ms 0:500 --timeout-ms 60000 --history %s --report %s"
+                        .formatted(root.resolve("history"), root.resolve("report.json"))));
     await()
         .atMost(Duration.ofMinutes(1))
         .until(
@@ -123,8 +116,6 @@ class ZoneMoveIT {
                         .get("resources")
                         .size()
                     == 5);
-    // The load has begun, so the first move starts with the reported 30 s.
-    Thread.sleep(WARMUP);
 
     ObjectNode launchedCommit;
     try (Stream<String> events = gateway.openStream("/v1/effects?prefix=" + ACCOUNT)) {
