@@ -24,6 +24,7 @@ Found by a model-run reviewer, who compared the tests of `09359e4` and 0.3.0. Th
 
 **`ZoneMoveIT` failed on its cold start.** On 4 shared cores 3 of 4 runs refused 143 to 440 decisions. In the two that were examined, commits took 3 s from the first second and 6 to 11 s by the fourth,
 and the latency fell below 1 s only after 15 to 25 s. That is the known cold burst. With the warm-up, 4 of 4 runs refused nothing, on 1 to 3 cores' worth of CPU time.
+The warm-up hid the refusals that the test is for, so it is gone again. Without it, 7 of 7 later runs on 4 cores refused nothing, 3 of them beside a compiler on the same cores.
 
 **Format 2 in the scripts.** 11 client tests and 3 scenarios script format 1's messages, and name that format. One client test and 6 scenarios now run in both.
 The expected failure on slow disks is one of format 1 alone. `leavesSlowLinkButIgnoresDelayBetweenSites` compared two maxima of 100 latencies: in format 2 one commit took 11.4 ms

@@ -13,10 +13,11 @@ import dev.fenceline.protocol.wire.MissingPart;
 import dev.fenceline.protocol.wire.OutcomeKind;
 import dev.fenceline.protocol.wire.RecoveryPlan;
 import dev.fenceline.protocol.wire.WinnerPart;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the plan of a recovery. The plan is a pure function of the scan. */
 final class RecoveryPlanner {
+  /** {@code timestamp} is a lower bound of its commit timestamp. */
+  private record LostRepair(long timestamp, Collection<WinnerPart> moveNames) {}
+
   private final RecoveryScan scan;
   private final RecoveryPlan.Builder plan = RecoveryPlan.newBuilder();
   private final Map<Integer, GroupPlan.Builder> groups = new TreeMap<>();
@@ -173,10 +177,18 @@ final class RecoveryPlanner {
       Set<String> selectors = new TreeSet<>(planned.missing().getMovedSelectorsList());
       if (state.getRepairOutcome() != OutcomeKind.COMMITTED) {
         ByteString knownPart = part.isEmpty() ? planned.missing().getPart() : part;
-        findRepairTimestamp(planned.missing(), group)
+        findLostRepair(planned.missing(), group)
             .ifPresent(
-                timestamp ->
-                    selectors.addAll(MovedZones.listSelectors(log, group, timestamp, knownPart)));
+                repair -> {
+                  // One record cannot have the moved effects of both the original and its repair.
+                  if (selectors.isEmpty()) {
+                    listMoveNames(repair.moveNames(), group, repair.timestamp())
+                        .flatMap(MovedParts::mergeEffects)
+                        .ifPresent(missing::setMovedEffects);
+                  }
+                  selectors.addAll(
+                      MovedZones.listSelectors(log, group, repair.timestamp(), knownPart));
+                });
       }
       missing.addAllMovedSelectors(selectors);
       if (planned.missing().hasMovedEffects()
@@ -212,46 +224,67 @@ final class RecoveryPlanner {
         : missing;
   }
 
-  /** If each later move names its commits, the names show what it has copied of the part. */
   private void addMovedEffects(
       MissingPart.Builder missing, ScannedDecision decision, int group, ByteString part) {
-    MembershipLog log = scan.config().log();
     long timestamp = missing.getOutcome().getCommitTimestamp();
-    if (!MovedZones.hasUnnamedMove(log, scan.recovery(), group, timestamp)) {
-      List<WinnerPart> names =
-          decision.moveNames.stream()
-              .filter(name -> name.getPart().getGroup() == group)
-              .filter(name -> name.getCommitTimestamp() == timestamp)
-              .toList();
-      if (!scan.hasPrunedGroup() && names.stream().noneMatch(MovedParts::mayHaveMovedWrite)) {
-        return;
-      }
-      MovedParts.mergeEffects(names).ifPresent(missing::setMovedEffects);
+    Optional<List<WinnerPart>> names = listMoveNames(decision.moveNames, group, timestamp);
+    if (names.isPresent()
+        && !scan.hasPrunedGroup()
+        && names.get().stream().noneMatch(MovedParts::mayHaveMovedWrite)) {
+      return;
     }
-    missing.addAllMovedSelectors(MovedZones.listSelectors(log, group, timestamp, part));
+    names.flatMap(MovedParts::mergeEffects).ifPresent(missing::setMovedEffects);
+    missing.addAllMovedSelectors(
+        MovedZones.listSelectors(scan.config().log(), group, timestamp, part));
   }
 
   /**
-   * Returns a lower bound of the time at which a repair that is now lost has applied the part of
-   * {@code planned}, or nothing if no source shows such a repair.
+   * Returns the {@code names} that show what moves have copied of the part that {@code group}
+   * committed at {@code timestamp}, or nothing if a later move has not named its commits.
    */
-  private OptionalLong findRepairTimestamp(MissingPart planned, int group) {
+  private Optional<List<WinnerPart>> listMoveNames(
+      Collection<WinnerPart> names, int group, long timestamp) {
+    return MovedZones.hasUnnamedMove(scan.config().log(), scan.recovery(), group, timestamp)
+        ? Optional.empty()
+        : Optional.of(
+            names.stream()
+                .filter(name -> name.getPart().getGroup() == group)
+                .filter(name -> name.getCommitTimestamp() == timestamp)
+                .toList());
+  }
+
+  /**
+   * Returns the lost repair that has applied the part of {@code planned}, or nothing if no source
+   * shows one.
+   */
+  private Optional<LostRepair> findLostRepair(MissingPart planned, int group) {
     ScannedDecision repair = scan.decisions().get(planned.getRepair());
     DecisionOutcome outcome = repair == null ? null : ProvenOutcomes.findOutcome(scan, repair);
     if (repair == null || outcome == null) {
       // An acceptance commits each feasible repair whose effects it has, before the group resumes.
       return planned.getPart().isEmpty() || planned.getIsInfeasible()
-          ? OptionalLong.empty()
-          : OptionalLong.of(planned.getOutcome().getCommitTimestamp());
+          ? Optional.empty()
+          : Optional.of(new LostRepair(planned.getOutcome().getCommitTimestamp(), List.of()));
     }
     ScannedDecision.PlannedPart lostEarlier = repair.plannedParts.get(group);
     if (lostEarlier != null && lostEarlier.missing().getMovedSelectorsCount() == 0) {
-      return findRepairTimestamp(
+      return findLostRepair(
           lostEarlier.missing().toBuilder().setPart(planned.getPart()).build(), group);
     }
-    return outcome.getKind() == OutcomeKind.COMMITTED
-        ? OptionalLong.of(outcome.getCommitTimestamp())
-        : OptionalLong.empty();
+    if (outcome.getKind() != OutcomeKind.COMMITTED) {
+      return Optional.empty();
+    }
+    long timestamp = outcome.getCommitTimestamp();
+    // If it was lost before, a further move may have copied the repair of its rest instead.
+    boolean areNamesComplete =
+        lostEarlier == null
+            || lostEarlier
+                .missing()
+                .getMovedSelectorsList()
+                .containsAll(
+                    MovedZones.listSelectors(
+                        scan.config().log(), group, timestamp, planned.getPart()));
+    return Optional.of(new LostRepair(timestamp, areNamesComplete ? repair.moveNames : List.of()));
   }
 
   private boolean isCompensated(ScannedDecision decision) {

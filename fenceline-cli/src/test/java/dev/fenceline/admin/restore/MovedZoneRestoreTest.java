@@ -434,14 +434,48 @@ class MovedZoneRestoreTest extends MovedZoneTestBase {
     assertThat(readResource(0, otherZone + "/account").getResource().getBalance())
         .isEqualTo(isOutdated ? 0 : 1);
     assertThat(readResource(1, ZONE + "/account").getResource().getBalance()).isOne();
-    // With a repair in this answer, a compensation would omit the effect in the moved zone.
-    assertThat(
-            cluster
-                .groups
-                .get(0)
-                .readAnswer(Query.newBuilder().setAppliedEffects(run.getDecision()))
-                .getAppliedEffects())
+    // A compensation reverses the moved effects, and the repair of the rest.
+    AppliedEffectsAnswer answer = readAppliedEffects(run);
+    assertThat(PartCodec.decodePart(answer.getMovedEffects().getPart().toByteArray()))
+        .containsExactly(createLine(0));
+    assertThat(answer.getIsRepaired()).isEqualTo(!isOutdated);
+    if (!isOutdated) {
+      Query.Builder query = Query.newBuilder().setAppliedEffects(answer.getRepair());
+      Applied rest = cluster.groups.get(0).readAnswer(query).getAppliedEffects().getApplied(0);
+      assertThat(PartCodec.decodePart(rest.getPart().toByteArray()))
+          .extracting(Effect::resource)
+          .containsExactly(otherZone + "/account");
+    }
+  }
+
+  /** Pins a known issue: without moved effects and a repair, a compensation fails. */
+  @Test
+  void recordsNoMovedEffectsOnceMovesHaveCopiedBothAPartAndItsRepair() throws IOException {
+    Planner.Run run =
+        requireCommit(
+            planner.commitEffects(
+                2,
+                false,
+                createLine(0),
+                new Effect.PostLedgerLine(otherZone + "/account", 1, 0, "")));
+    moveZone(0, 1);
+    restoreGroup(0, 1);
+    resumeGroups(saveHistory(run));
+    assertThat(readAppliedEffects(run).getIsRepaired()).isTrue();
+    mover.finishMove(
+        mover.startMove(ZoneMoveStart.newBuilder().setSelector(otherZone).setTarget(1).build()));
+    restoreGroup(0, 1);
+
+    resumeGroups(saveHistory(run));
+
+    assertThat(readResource(1, otherZone + "/account").getResource().getBalance()).isOne();
+    assertThat(readAppliedEffects(run))
         .isEqualTo(AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true).build());
+  }
+
+  private AppliedEffectsAnswer readAppliedEffects(Planner.Run run) {
+    Query.Builder query = Query.newBuilder().setAppliedEffects(run.getDecision());
+    return cluster.groups.get(0).readAnswer(query).getAppliedEffects();
   }
 
   @Test
