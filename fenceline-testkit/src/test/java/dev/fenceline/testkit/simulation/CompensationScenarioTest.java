@@ -215,9 +215,13 @@ final class CompensationScenarioTest {
     assertThat(scenario.readHolders(0, 1)).hasSize(1);
   }
 
-  /** No read shows that an equal lease has replaced the original, so each skip takes an attempt. */
-  @Test
-  void continuesARemainderThatHasTimedOut() {
+  /**
+   * No read shows that an equal lease has replaced the original, or that a released one was
+   * compensated, so each skip takes an attempt.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesARemainderThatHasTimedOut(boolean skipsRestorations) {
     Effect[] leases =
         IntStream.range(0, 100)
             .mapToObj(index -> acquireLease(BERTH, index, index + 1))
@@ -228,7 +232,14 @@ final class CompensationScenarioTest {
         IntStream.range(0, leases.length)
             .mapToObj(index -> new Effect.ReleaseLease(BERTH, index, "vessel"))
             .toArray(Effect[]::new));
-    commitEffects("renewal", leases);
+    if (skipsRestorations) {
+      compensateRemainder("booking");
+    } else {
+      commitEffects("renewal", leases);
+    }
+    DecisionId original = Scenario.createId(skipsRestorations ? "removal" : "booking");
+    Compensation.Status expectedStatus =
+        skipsRestorations ? Compensation.Status.NOTHING_TO_REVERSE : REVERSED;
     scenario
         .cluster
         .getCoordinator(0)
@@ -239,12 +250,13 @@ final class CompensationScenarioTest {
       successes.add(
           scenario.awaitResult(
               getClient(0)
-                  .compensateRemainder(Scenario.createId("booking"))
-                  .handle((result, failure) -> failure == null && result.status() == REVERSED)));
+                  .compensateRemainder(original)
+                  .handle(
+                      (result, failure) -> failure == null && result.status() == expectedStatus)));
     }
 
     assertThat(successes).startsWith(false).endsWith(true);
-    assertThat(scenario.readHolders(1, 1)).hasSize(leases.length);
+    assertThat(scenario.readHolders(1, 1)).hasSize(skipsRestorations ? 0 : leases.length);
   }
 
   @Test

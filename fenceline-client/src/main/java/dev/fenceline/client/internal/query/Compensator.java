@@ -114,7 +114,13 @@ public final class Compensator {
       DecisionId original, BranchParts parts) {
     List<Reversal> reversals = createReversals(parts);
     return mapConcurrently(
-            List.copyOf(parts.repairs.keySet()), group -> reverseRepair(original, group))
+            List.copyOf(parts.movedEffects.keySet()),
+            // It fails if a restore has lost the compensation's own part.
+            group -> queries.readAppliedEffects(original.toCompensationId(), group))
+        .thenCompose(
+            unused ->
+                mapConcurrently(
+                    List.copyOf(parts.repairs.keySet()), group -> reverseRepair(original, group)))
         .thenApply(
             repaired -> {
               SortedMap<Integer, Reversal> reversalsByGroup = new TreeMap<>();
@@ -247,7 +253,7 @@ public final class Compensator {
                   .whenComplete(
                       (result, failure) -> {
                         if (failure != null || result.status() == Compensation.Status.UNKNOWN) {
-                          unfinishedPlans.saveSkips(id, plan.collectCheckedSkips());
+                          unfinishedPlans.saveSkips(id, plan.collectReusableSkips());
                         }
                       });
             });

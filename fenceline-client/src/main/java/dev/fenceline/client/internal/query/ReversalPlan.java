@@ -23,11 +23,16 @@ final class ReversalPlan {
   private final Queries queries;
   private final List<Reversal> reversals;
   private final Set<Reversal.Step> skippedSteps = ConcurrentHashMap.newKeySet();
+
+  /** The skips of an earlier call, and the restorations of leases that can never return. */
+  private final Set<Reversal.Step> reusableSkips = ConcurrentHashMap.newKeySet();
+
   private boolean hasReadResources;
   private int restartCount;
 
   ReversalPlan(Queries queries, List<Reversal> reversals, Set<Reversal.Step> earlierSkips) {
     skippedSteps.addAll(earlierSkips);
+    reusableSkips.addAll(earlierSkips);
     this.queries = queries;
     this.reversals = reversals;
   }
@@ -40,10 +45,10 @@ final class ReversalPlan {
         .toList();
   }
 
-  /** Returns the skipped steps whose replacements make a group check that the skip is right. */
-  Set<Reversal.Step> collectCheckedSkips() {
+  /** Returns the skips that a group checks again through their replacements, or that are final. */
+  Set<Reversal.Step> collectReusableSkips() {
     return skippedSteps.stream()
-        .filter(step -> step.replacement() != null)
+        .filter(step -> step.replacement() != null || reusableSkips.contains(step))
         .collect(Collectors.toSet());
   }
 
@@ -63,6 +68,9 @@ final class ReversalPlan {
       return CompletableFuture.completedFuture(false);
     }
     skippedSteps.add(failed);
+    if (failure.reason() == FailureReason.ORIGIN_COMPENSATED) {
+      reusableSkips.add(failed);
+    }
     return hasReadResources ? CompletableFuture.completedFuture(true) : skipByReads(steps);
   }
 

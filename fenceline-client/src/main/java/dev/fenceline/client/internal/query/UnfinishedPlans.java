@@ -7,8 +7,8 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * The releases that the latest remainders had skipped at their timeouts. Each can cost an attempt,
- * so a repeated call starts from them. The groups check every such skip again. It is thread-safe.
+ * The steps that the latest remainders had skipped at their timeouts. Each can cost an attempt, so
+ * a repeated call starts from them. It is thread-safe.
  */
 public final class UnfinishedPlans {
   private static final int MAX_PLAN_COUNT = 64;

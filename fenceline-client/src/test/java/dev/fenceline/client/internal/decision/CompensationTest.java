@@ -140,6 +140,20 @@ final class CompensationTest extends ScriptedTestBase {
   }
 
   @Test
+  void failsIfARestoreHasLostTheReversalOfMovedEffects() {
+    var compensation = startCompensation();
+    var missing = AppliedEffectsAnswer.newBuilder().setIsRemainderMissing(true);
+    home.answerReads(
+        Answer.newBuilder()
+            .setAppliedEffects(missing.clone().setMovedEffects(createApplied(ACQUIRE))),
+        ALL);
+
+    home.answerReads(Answer.newBuilder().setAppliedEffects(missing), ALL);
+
+    assertThat(getFailureCode(compensation)).isEqualTo(FencelineException.Code.EFFECTS_LOST);
+  }
+
+  @Test
   void failsIfAGroupHasNoRecordOfItsPart() {
     var compensation = startCompensation();
     home.answerReads(
