@@ -3,6 +3,7 @@ package dev.fenceline.admin.zone;
 import com.google.protobuf.ByteString;
 import dev.fenceline.admin.restore.GroupScanner;
 import dev.fenceline.protocol.Limits;
+import dev.fenceline.protocol.certificate.VoteCertificates;
 import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.config.ZoneMove;
 import dev.fenceline.protocol.effect.Effect;
@@ -14,6 +15,7 @@ import dev.fenceline.protocol.wire.Applied;
 import dev.fenceline.protocol.wire.DecisionKey;
 import dev.fenceline.protocol.wire.MovedCommits;
 import dev.fenceline.protocol.wire.Receipt;
+import dev.fenceline.protocol.wire.RestoreInspection;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
 import dev.fenceline.protocol.wire.WinnerPart;
@@ -84,13 +86,24 @@ public final class MovedCommitCopy {
   public void copyMissingNames(ClusterConfig config, ZoneSeal seal) throws IOException {
     if (config.log().listRestores(move.source()).stream()
             .noneMatch(restore -> Restores.isLost(restore, seal.getEpoch(), seal.getSequence()))
-        && isNeeded(config, transfer.inspectTarget())) {
+        && isNeeded(config, transfer.inspectTarget())
+        && hasSeal(readSourceHead(), seal)) {
       copyCommits(seal.getSequence());
-      Receipt head = copyPrunedCommits(seal.getTimestamp());
-      if (Restores.findLoss(head, seal.getEpoch(), seal.getSequence()) == null) {
+      if (hasSeal(copyPrunedCommits(seal.getTimestamp()), seal)) {
         finishRun();
       }
     }
+  }
+
+  /** The membership log has a restore only from its acceptance on. */
+  private static boolean hasSeal(Receipt head, ZoneSeal seal) {
+    return Restores.findLoss(head, seal.getEpoch(), seal.getSequence()) == null;
+  }
+
+  private Receipt readSourceHead() throws IOException {
+    return VoteCertificates.parseAnyFormat(
+            inspector.inspectGroup(RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE)))
+        .receipt();
   }
 
   /** Copies the remaining names. The pages name every commit after {@code lastSequence}. */

@@ -3,12 +3,14 @@ package dev.fenceline.admin.restore;
 import static dev.fenceline.admin.restore.Planner.createLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.fenceline.protocol.ProtocolVersion;
 import dev.fenceline.protocol.wire.Answer;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.ZoneMoveRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +74,19 @@ class Version4MoveRestoreTest extends MovedZoneTestBase {
     resumeGroups(List.of());
 
     assertKeepsWinner(run);
+  }
+
+  /** The restored source is far below the sequence of the seal. */
+  @Test
+  void endsTheUpgradeBesideASourceThatHasLostTheSeal() throws IOException {
+    commitInOtherZone(createLine(0));
+    moveZone(0, 1);
+    restoreGroup(0, 1);
+    cluster.finalizeUpgrade();
+
+    assertTimeoutPreemptively(Duration.ofSeconds(30), mover::copyMissingNames);
+
+    assertRefused(List.of(), "--accept-loss 0:move-2");
   }
 
   @Test
