@@ -156,6 +156,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Group {{ $labels.group }} refuses new commits for lack of space."
+      - alert: FencelineDiskQuotaExceeded
+        expr: sum by (cluster_id, group) (max by (cluster_id, group, index) (fenceline_disk_quota_exceeded)) >= 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} refuses the new commits of a coordinator that has used its disk quota."
       - alert: FencelineBackupOld
         expr: time() - max by (cluster_id, group) (fenceline_last_backup_timestamp_seconds) > 86400
         for: 1h

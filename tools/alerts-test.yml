@@ -26,6 +26,8 @@ tests:
       - {series: 'fenceline_ready{group="1"}', values: 6+0x20}
       - {series: 'fenceline_disk_nearly_full{group="1"}', values: 1+0x20}
       - {series: 'fenceline_disk_nearly_full{group="2"}', values: 3+0x20}
+      - {series: 'fenceline_disk_quota_exceeded{group="3"}', values: 2+0x20}
+      - {series: 'fenceline_disk_quota_exceeded{group="4"}', values: 3+0x20}
     promql_expr_test:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -33,6 +35,7 @@ tests:
           - {labels: '{alertname="FencelineNoSpareReplica",group="0"}', value: 1}
           - {labels: '{alertname="FencelineHistoryMissing",group="0"}', value: 1}
           - {labels: '{alertname="FencelineDiskFull",group="2"}', value: 1}
+          - {labels: '{alertname="FencelineDiskQuotaExceeded",group="4"}', value: 1}
 
   - name: Each kind of process has an alert when it is down
     interval: 1m

@@ -179,6 +179,10 @@ final class ReplicaMetrics implements MonitoringServer.Reporter<ReplicaMetrics.S
         "disk_nearly_full",
         "1 while the replica refuses new commits for lack of space.",
         status.getIsDiskNearlyFull());
+    scrape.addFlag(
+        "disk_quota_exceeded",
+        "1 while the replica refuses the new commits of a coordinator above its disk quota.",
+        status.getIsDiskQuotaExceeded());
     scrape.addCounter("refusals", "Refused requests.", status.getRefusalCount());
     scrape.addCounter(
         "stale_epoch_attempts", "Attempts that the fence stopped.", status.getStaleEpochCount());

@@ -75,7 +75,11 @@ final class DiskReserve {
 
   /** Each limit that refuses commits must count here, since only pruning lifts it. */
   boolean needsPruningBlocks() {
-    return space.needsPruningBlocks() || quota.isExceededByAnyCoordinator();
+    return space.needsPruningBlocks() || isAnyQuotaExceeded();
+  }
+
+  boolean isAnyQuotaExceeded() {
+    return quota.isExceededByAnyCoordinator();
   }
 
   void onBlockCommitted(CommittedBlock block) {

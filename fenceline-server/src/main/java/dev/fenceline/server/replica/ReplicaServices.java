@@ -164,7 +164,8 @@ final class ReplicaServices {
             configService,
             restoreStatus,
             snapshots,
-            store);
+            store,
+            diskReserve);
     dispatcher =
         new FrameDispatcher(
             self,

@@ -46,6 +46,7 @@ final class StatusService {
   private final RestoreStatus restoreStatus;
   private final SnapshotTransfer snapshots;
   private final StateStore store;
+  private final DiskReserve diskReserve;
   private final ProvisionalStore provisional;
   private final ForkDetector forkDetector;
   private final SubmitService submitService;
@@ -66,7 +67,9 @@ final class StatusService {
       ConfigService configService,
       RestoreStatus restoreStatus,
       SnapshotTransfer snapshots,
-      StateStore store) {
+      StateStore store,
+      DiskReserve diskReserve) {
+    this.diskReserve = diskReserve;
     this.store = store;
     this.snapshots = snapshots;
     this.restoreStatus = restoreStatus;
@@ -96,6 +99,7 @@ final class StatusService {
             .setRecoveryCause(describeUnreadiness(stallCause, missingBlockCount, isDiskNearlyFull))
             .setIsStalled(!stallCause.isEmpty())
             .setIsDiskNearlyFull(isDiskNearlyFull)
+            .setIsDiskQuotaExceeded(diskReserve.isAnyQuotaExceeded())
             .setEpoch(consensus.getEpoch())
             .setIsLeader(consensus.isLeader())
             .setCommittedSequence(chain.getCommittedSequence())

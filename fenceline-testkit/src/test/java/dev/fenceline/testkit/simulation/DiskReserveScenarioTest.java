@@ -8,6 +8,7 @@ import dev.fenceline.client.DecisionId;
 import dev.fenceline.client.FencelineException;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.engine.retention.StoredHistory;
+import dev.fenceline.protocol.Readiness;
 import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.wire.ErrorCode;
@@ -422,6 +423,21 @@ final class DiskReserveScenarioTest {
     fillDisksFromCoordinator1();
 
     assertThat(runCommit(1).exceptionNow()).hasMessageContaining("has used its quota");
+  }
+
+  @Test
+  void raisesAnAlarmWhileACoordinatorIsAboveItsQuota() {
+    fillDisksFromCoordinator1();
+    assertThat(listAlarms()).singleElement().asString().contains("has used its disk quota");
+
+    setFreeDiskBytes(CAPACITY_BYTES);
+    scenario.cluster.runFor(Duration.ofSeconds(2));
+    assertThat(listAlarms()).isEmpty();
+  }
+
+  private List<String> listAlarms() {
+    var statuses = scenario.cluster.listReplicas(0).stream().map(ReplicaNode::getStatus).toList();
+    return Readiness.listAlarms(0, statuses, statuses.size());
   }
 
   private void fillDisksFromCoordinator1() {
