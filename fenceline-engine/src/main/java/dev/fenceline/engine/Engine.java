@@ -273,6 +273,11 @@ public final class Engine implements StateMachine {
   }
 
   @Override
+  public boolean isChangedAfter(String resource, long sequence) {
+    return state.resources.getResource(resource).history.hasVersionAfter(sequence);
+  }
+
+  @Override
   public boolean isResolvePremature(ParsedAttempt attempt) {
     return state.restores.isSuspended()
         || (attempt.homeGroup() == state.group

@@ -122,6 +122,11 @@ public interface StateMachine {
    */
   boolean isResolvePremature(ParsedAttempt attempt);
 
+  /**
+   * Returns a hint: whether a block after {@code sequence} has changed a valid {@code resource}.
+   */
+  boolean isChangedAfter(String resource, long sequence);
+
   /** Returns whether {@code attempt} is reserved, and awaits a result of {@code group}. */
   boolean isAwaitingResult(ParsedAttempt attempt, int group);
 

@@ -56,9 +56,11 @@ public final class Readiness {
       alarms.add(
           "group=%d refuses new commits, because its disks are nearly full".formatted(group));
     }
-    if (statuses.stream().filter(ReplicaStatus::getIsDiskQuotaExceeded).count() >= Quorums.WEAK_QUORUM) {
+    if (statuses.stream().filter(ReplicaStatus::getIsDiskQuotaExceeded).count()
+        >= Quorums.WEAK_QUORUM) {
       alarms.add(
-          "group=%d refuses the new commits of a coordinator that has used its disk quota".formatted(group));
+          "group=%d refuses the new commits of a coordinator that has used its disk quota"
+              .formatted(group));
     }
     return alarms;
   }

@@ -102,7 +102,8 @@ public final class MovedCommitCopy {
 
   private Receipt readSourceHead() throws IOException {
     return VoteCertificates.parseAnyFormat(
-            inspector.inspectGroup(RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE)))
+            inspector.inspectGroup(
+                RestoreInspection.newBuilder().setAfterTimestamp(Long.MAX_VALUE)))
         .receipt();
   }
 

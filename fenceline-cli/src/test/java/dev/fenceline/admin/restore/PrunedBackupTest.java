@@ -75,6 +75,22 @@ class PrunedBackupTest extends MovedZoneTestBase {
   }
 
   @Test
+  void reportsTheImportedVersionsAsPrunedAfterZoneMoves() throws IOException {
+    commitEffects(Planner.createLease(0, start));
+    cluster.pruneBlocks();
+    dropCheckpoint(getSequence(0));
+    restartEmpty(WAIVER_IDS, List.of());
+    cluster.isLedgerRemoved = false;
+    HistoryAnswer expected = HistoryAnswer.newBuilder().setPrunedVersion(1).build();
+
+    moveZone(0, 1);
+    assertThat(readHistory()).isEqualTo(expected);
+
+    moveZone(1, 0);
+    assertThat(readHistory()).isEqualTo(expected);
+  }
+
+  @Test
   void repairsNoCommitThatTheBackupHasPruned() throws IOException {
     Planner.Run pruned = commitEffects(Planner.createLine(0));
     cluster.pruneBlocks();
@@ -263,7 +279,12 @@ class PrunedBackupTest extends MovedZoneTestBase {
 
   private HistoryAnswer readHistory() {
     Query.Builder query = Query.newBuilder();
-    query.getHistoryBuilder().setResource(BERTH).setFromVersion(1).setLimit(10);
+    query
+        .getHistoryBuilder()
+        .setResource(BERTH)
+        .setFromVersion(1)
+        .setLimit(10)
+        .setAllowsFormerOwner(true);
     return cluster.groups.get(0).readAnswer(query).getHistory();
   }
 }

@@ -46,14 +46,11 @@ final class HistoryQueries {
     }
     long firstVersion = resource.history.findFirstVersion(state.retention.getPrunedSequence());
     long fromVersion = Math.max(query.getFromVersion(), 1);
-    VersionGap gap = resource.history.findGap(fromVersion);
-    if (gap != null && state.ownership.getShardMap().listMoves(query.getResource()).isEmpty()) {
-      // A restore has imported the state after those versions, which were pruned.
-      gap = null;
-    }
+    long startVersion = Math.max(fromVersion, resource.history.getImportedVersion() + 1);
+    VersionGap gap = resource.history.findGap(startVersion);
     long endVersion =
-        gap == null ? resource.version + 1 : Math.max(fromVersion, gap.getFirstVersion());
-    long version = Math.min(Math.max(fromVersion, firstVersion), endVersion);
+        gap == null ? resource.version + 1 : Math.max(startVersion, gap.getFirstVersion());
+    long version = Math.min(Math.max(startVersion, firstVersion), endVersion);
     if (fromVersion < version) {
       answer.setPrunedVersion(version - 1);
     }

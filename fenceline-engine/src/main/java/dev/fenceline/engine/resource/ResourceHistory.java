@@ -31,6 +31,7 @@ public final class ResourceHistory {
 
   private int tailLength;
   private List<VersionGap> gaps;
+  private long importedVersion;
   private long chunkCount;
   private long firstChunkIndex;
 
@@ -43,6 +44,7 @@ public final class ResourceHistory {
     this.tail = decodeChunk(row.getHistoryTail()).toLongArray();
     this.tailLength = tail.length;
     this.gaps = row.getVersionGapsList();
+    this.importedVersion = row.getImportedVersion();
     this.chunkCount = toOrdinal(row.getVersion()) / CHUNK_SIZE;
     this.firstChunkIndex = row.getFirstChunkIndex();
   }
@@ -88,6 +90,20 @@ public final class ResourceHistory {
       }
     }
     return toVersion(low);
+  }
+
+  /** Reads no chunk, and so returns false if the last version has just filled one. */
+  public boolean hasVersionAfter(long sequence) {
+    return tailLength > 0 && Outbox.getSequence(tail[tailLength - 1]) > sequence;
+  }
+
+  /** Returns the last version whose results were pruned before a restore imported it, or 0. */
+  public long getImportedVersion() {
+    return importedVersion;
+  }
+
+  public void setImportedVersion(long version) {
+    importedVersion = version;
   }
 
   /** Returns the first gap that ends at or after {@code version}, or null. */
@@ -158,9 +174,11 @@ public final class ResourceHistory {
     int capturedLength = tailLength;
     long capturedIndex = firstChunkIndex;
     List<VersionGap> capturedGaps = gaps;
+    long capturedImportedVersion = importedVersion;
     return row ->
         row.setFirstChunkIndex(capturedIndex)
             .addAllVersionGaps(capturedGaps)
+            .setImportedVersion(capturedImportedVersion)
             .setHistoryTail(encodeChunk(capturedTail, capturedLength));
   }
 

@@ -2,6 +2,7 @@ package dev.fenceline.engine.restore;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fenceline.engine.group.GroupState;
+import dev.fenceline.engine.resource.Resource;
 import dev.fenceline.engine.retention.AppliedCopies;
 import dev.fenceline.engine.zone.ZoneImport;
 import dev.fenceline.protocol.RefusalException;
@@ -14,6 +15,7 @@ import dev.fenceline.protocol.wire.StatePage;
 import dev.fenceline.protocol.wire.StateRecords;
 import dev.fenceline.protocol.wire.ZoneCopyState;
 import dev.fenceline.protocol.wire.ZoneCursor;
+import dev.fenceline.protocol.wire.ZoneResource;
 import java.util.List;
 
 /** Gives a group that has restarted empty the pages of a {@link StateExport}. */
@@ -49,6 +51,10 @@ final class StateImport {
     state.retention.raisePrunedBeforeDate(records.getPrunedBeforeDate());
     records.getActivatedMovesList().forEach(this::activateMove);
     ZoneImport.applyRecords(state, records.getCopied(), /* moveId= */ 0);
+    for (ZoneResource record : records.getCopied().getResourcesList()) {
+      Resource resource = state.resources.getResource(record.getResource());
+      resource.history.setImportedVersion(resource.version);
+    }
     for (int index = 0; index < records.getPartsCount(); index++) {
       Applied part = records.getParts(index);
       state.decisions.recordCopiedPart(

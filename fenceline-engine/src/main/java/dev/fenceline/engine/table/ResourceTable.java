@@ -285,7 +285,7 @@ public final class ResourceTable {
   /** Returns a copy of a moved resource to the last version that this group has given. */
   public void dropAdoptedVersions(Resource resource) {
     if (resource.version != 0) {
-      adoptVersion(resource, 0);
+      adoptVersion(resource, resource.history.getImportedVersion());
       if (resource.version == 0) {
         listing.removeName(resource.name);
       }

@@ -232,6 +232,11 @@ final class OwnedStateMachine implements StateMachine {
   }
 
   @Override
+  public boolean isChangedAfter(String resource, long sequence) {
+    return getDelegate().isChangedAfter(resource, sequence);
+  }
+
+  @Override
   public boolean isResolvePremature(ParsedAttempt attempt) {
     return getDelegate().isResolvePremature(attempt);
   }

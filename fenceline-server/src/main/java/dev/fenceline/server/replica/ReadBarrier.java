@@ -59,7 +59,7 @@ final class ReadBarrier {
     abstract void sendRefusal(Refusal cause);
 
     /** Returns the flow in which slow answers are paced, or null if they never wait for that. */
-    ReadPacer.@Nullable Flow getFlow() {
+    ReadPacer.@Nullable Flow getFlow(StateMachine engine) {
       return null;
     }
 
@@ -267,7 +267,7 @@ final class ReadBarrier {
         waitersByBlocker.computeIfAbsent(blocker, _ -> new ArrayList<>()).add(waiter);
         return;
       }
-      ReadPacer.Flow flow = waiter.getFlow();
+      ReadPacer.Flow flow = waiter.getFlow(engine);
       if (flow == null) {
         waiter.captureAnswer(engine);
       } else if (stage != Stage.PACED && pacer.tryDeferRead(flow, waiter)) {

@@ -37,6 +37,9 @@ final class ReadService {
   /** A record of a history is parsed from its own result, even if its block is cached. */
   private static final long MIN_NANOS_PER_HISTORY_RECORD = 2_000;
 
+  /** A resource is busy for this many blocks after a change. */
+  private static final int BUSY_BLOCK_COUNT = 128;
+
   private final FileWithdrawals withdrawals;
   private final Consensus consensus;
   private final RestoreStatus restoreStatus;
@@ -126,11 +129,17 @@ final class ReadService {
       this.request = request;
     }
 
-    /** A lookup of an outcome reads one row, and a commit may be waiting for it. */
+    /**
+     * A lookup of an outcome reads one row, and a commit may be waiting for it. Deferred reads of a
+     * busy resource would differ between the replicas, so the client would order them.
+     */
     @Override
-    ReadPacer.@Nullable Flow getFlow() {
+    ReadPacer.@Nullable Flow getFlow(StateMachine engine) {
       Query query = request.getQuery();
+      long recentSequence = engine.getLastReceipt().getSequence() - BUSY_BLOCK_COUNT;
       return query.hasOutcome()
+              || (query.hasResource()
+                  && engine.isChangedAfter(query.getResource().getResource(), recentSequence))
           ? null
           : new ReadPacer.Flow(connection.getPeer(), query.getKindCase());
     }

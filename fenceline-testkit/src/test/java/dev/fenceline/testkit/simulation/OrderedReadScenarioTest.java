@@ -3,14 +3,21 @@ package dev.fenceline.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fenceline.client.Branch;
+import dev.fenceline.protocol.Principal;
 import dev.fenceline.protocol.batch.Batches;
 import dev.fenceline.protocol.effect.Effect;
+import dev.fenceline.protocol.runtime.Connection;
+import dev.fenceline.protocol.wire.Frame;
 import dev.fenceline.protocol.wire.Request;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Submit;
+import dev.fenceline.testkit.simulation.world.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class OrderedReadScenarioTest {
   private static final int RECORD_COUNT = 1_000;
@@ -56,5 +63,60 @@ final class OrderedReadScenarioTest {
 
     assertThat(Duration.ofNanos(scenario.cluster.getQueue().getNowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(700));
+  }
+
+  /** Answers at different times would differ for a busy resource, and the client would order it. */
+  @ParameterizedTest
+  @CsvSource({"0, 5", "128, 1"})
+  void defersSlowReadsOfAResourceOnlyIfItIsNotBusy(int laterCommitCount, int expectedReplyCount) {
+    Scenario scenario = new Scenario(ClusterPlan.createDefault(1));
+    scenario.awaitCommit(scenario.startCommit(0, "booking", Scenario.createLease("vessel", 0)));
+    scenario.commitCommands(0, laterCommitCount, Duration.ZERO);
+    scenario.cluster.runFor(Duration.ofMillis(200));
+    ReplicaNode replica = scenario.cluster.getReplica(0, 3);
+    var connection = new SlowConnection(replica.getProcess(), new ArrayList<>());
+
+    for (int requestId = 1; requestId <= 5; requestId++) {
+      Frame.Builder frame = Frame.newBuilder();
+      frame
+          .getReadBuilder()
+          .setRequestId(requestId)
+          .getQueryBuilder()
+          .getResourceBuilder()
+          .setResource(Scenario.getBerth(0));
+      replica.getReplica().onFrame(connection, frame.build());
+    }
+
+    assertThat(connection.replies)
+        .hasSize(expectedReplyCount)
+        .noneMatch(reply -> reply.getReadReply().hasRefusal());
+  }
+
+  /** The computation of an answer asks for the peer, which takes 1 ms here. */
+  private record SlowConnection(SimulatedProcess process, List<Frame> replies)
+      implements Connection {
+    @Override
+    public Principal getPeer() {
+      process.advanceMonotonicClock(1_000_000);
+      return Principal.ofCoordinator(1);
+    }
+
+    @Override
+    public boolean send(Frame frame) {
+      return !frame.hasReadReply() || replies.add(frame);
+    }
+
+    @Override
+    public boolean isConnected() {
+      return true;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -32,7 +32,7 @@ public final class SimulatedProcess implements Scheduler, Network {
   private final SimulatedNetwork network;
   private final EventQueue queue;
   private final Host host;
-  private final long monotonicOriginNanos;
+  private long monotonicOriginNanos;
   private final Map<Principal, SimulatedConnection> dialedConnections = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<EventQueue.Event> deferredEvents = new ArrayList<>();
@@ -195,6 +195,11 @@ public final class SimulatedProcess implements Scheduler, Network {
   /** Delays the process's later events by {@code nanos}. Otherwise its work takes no time. */
   public void chargeCpuTime(long nanos) {
     busyEndNanos = Math.max(busyEndNanos, queue.getNowNanos()) + nanos;
+  }
+
+  /** Makes the running task seem to take {@code nanos} longer. Its timers are unaffected. */
+  public void advanceMonotonicClock(long nanos) {
+    monotonicOriginNanos += nanos;
   }
 
   void dispatchEvent(EventQueue.Event event) {
