@@ -305,6 +305,20 @@ class ResponseTest(unittest.TestCase):
         with self.assertRaisesRegex(OutcomeUnknownError, "never answered.*scheme and port"):
             client.commit(DECISION, BRANCHES)
 
+    def test_keeps_its_gateway_after_another_thread_closes_a_watch(self) -> None:
+        other = self.start_server(COMMITTED)
+        other_targets = self.targets
+        stream = STREAM_HEAD + format_event("position", "a")
+        client = self.create_client(self.start_server(stream, keeps_last_open=True), other)
+        watch = client.watch_effects("T01/")
+        with ThreadPoolExecutor() as executor:
+            rest = executor.submit(list, watch)
+            with self.assertRaises(TimeoutError):
+                rest.result(timeout=0.2)
+            watch.close()
+        with client.watch_effects("T01/"):
+            self.assertEqual((len(self.targets), other_targets), (2, []))
+
     def test_closes_a_waiting_watch_from_another_thread(self) -> None:
         events = format_event("position", "a") + format_event("position", "b")
         gateway = self.start_server(STREAM_HEAD + events, keeps_last_open=True)

@@ -201,7 +201,8 @@ class Watch:
                         raise FencelineError("UNAVAILABLE", detail, is_retryable=True)
             except (urllib3.exceptions.HTTPError, OSError) as error:
                 cause = str(error)
-        self._transport.skip_gateway(attempt.gateway)
+        if not self._closure.is_set():
+            self._transport.skip_gateway(attempt.gateway)
         raise FencelineError("UNAVAILABLE", f"{attempt.gateway.url}: {cause}", is_retryable=True)
 
 
