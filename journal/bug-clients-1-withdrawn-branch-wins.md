@@ -10,6 +10,6 @@ failed, and withdrew from only the newest launch of a decision.
 from every launch of the decision, and answers a repeated withdrawal with 200. A launch keeps its equal entries, so that
 speculations stay aligned with the caller's list.
 
-**Test.** `SpeculationTest.addsAnEqualBranchOnceAndWithdrawsEveryCopy` and `GatewayIT.addsAndWithdrawsBranches`.
+**Test.** `SpeculationTest.addsAnEqualBranchOnceAndWithdrawsEveryCopy` and `GatewayIT.addsAndWithdrawsBranches`. `LimitedGatewayIT.addsNoBranchForARequestThatFails` covers the failed addition.
 
 **Cost.** A withdrawal also takes the id from a standby planner's launch, whose commit by `branch_ids` then gets `NOT_LAUNCHED`.

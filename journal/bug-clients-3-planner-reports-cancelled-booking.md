@@ -7,7 +7,7 @@ vessel got the same berth.
 
 **Fix.** Both planners read the lease after the commit, and report a cancellation with exit code 1.
 
-**Test.** `GatewayIT.pythonPlannerBooksABerthAndCompensatesARefusedCommand`, and the Java planner's third run in
-`bin/verify.d/60-release`.
+**Test.** `clients/python/tests/test_berth_planner.py`, and the Java planner's third run in
+`bin/verify.d/03-release`.
 
 **Cost.** One read in each example.

@@ -126,6 +126,30 @@ class LimitedGatewayIT {
         .isEqualTo(launch.at("/decision/date").asLong());
   }
 
+  @Test
+  void addsNoBranchForARequestThatFails() throws Exception {
+    JsonNode launch = launchBranches("refused", "a");
+    ObjectNode addition = createLaunchRequest("refused", launch);
+    List<Principal> stopped =
+        IntStream.range(4, 7).mapToObj(index -> Principal.ofReplica(0, index)).toList();
+
+    cluster.kill(stopped);
+    try {
+      gateway.postJson("/v1/decisions/add-branch", addition.set("branch", createBranch("b")), 503);
+    } finally {
+      cluster.start(stopped);
+    }
+
+    addition.set("branch", createBranch("c"));
+    JsonNode added =
+        await()
+            .atMost(TIMEOUT)
+            .ignoreException(AssertionError.class)
+            .until(() -> gateway.postJson("/v1/decisions/add-branch", addition, 200), _ -> true);
+    assertThat(added.get("branches").findValues("branch_id"))
+        .containsExactly(launch.at("/branches/0/branch_id"), added.get("branch_id"));
+  }
+
   /** The replicas refuse to create the account, so the commit ends without an outcome. */
   @Test
   void fixesTheBranchesOfALaunchWhoseCommitSpellsOutItsDate() throws Exception {
