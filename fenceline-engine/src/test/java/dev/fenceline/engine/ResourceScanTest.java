@@ -325,6 +325,9 @@ class ResourceScanTest {
     ScanQuery query = createQuery(0, BERTH).build();
     ScanAnswer expected = getGroup(0).readPage(query);
     commitLeaseEffects(5_000, start -> acquireLease(BERTH, start, start + 1));
+    // A step skips 2,048 leases, and a window from 5,000 has none to skip.
+    assertThat(countScanSteps(query))
+        .isEqualTo(countScanSteps(query.toBuilder().setFrom(5_000).build()) + 2);
     var scan = new ResourceScan(query);
     getGroup(0).engine.createScanBarrier(READER, scan);
     ScanAnswer answer = null;
@@ -349,6 +352,16 @@ class ResourceScanTest {
     assertRefusal(
         ErrorCode.SNAPSHOT_EXPIRED, "scan_undo_bytes", () -> getGroup(0).readPage(query.build()));
     assertThat(getGroup(0).readPage(query.setTo(100).build()).getResourcesCount()).isOne();
+  }
+
+  private int countScanSteps(ScanQuery query) throws RefusalException {
+    var scan = new ResourceScan(query);
+    getGroup(0).engine.createScanBarrier(READER, scan);
+    int stepCount = 1;
+    while (getGroup(0).engine.runScanStep(scan) == null) {
+      stepCount++;
+    }
+    return stepCount;
   }
 
   private void commitLeaseEffects(int effectCount, LongFunction<Effect> createEffect) {
