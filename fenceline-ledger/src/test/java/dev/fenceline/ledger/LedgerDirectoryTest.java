@@ -1,6 +1,7 @@
 package dev.fenceline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.delivery.Position;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LedgerDirectoryTest {
   private static final LedgerRecovery RECOVERY =
@@ -103,6 +105,19 @@ final class LedgerDirectoryTest {
     skipCommands(9, createHead(12));
     // The head of a restored group can be lower.
     skipCommands(8, createHead(8));
+  }
+
+  /** The restore has kept block 2, and blocks 5 and 6 have commands from after its acceptance. */
+  @Test
+  @ExpectedToFail(
+      value = "The end of the unfinished skip is a sequence of the lost history",
+      withExceptions = AssertionError.class)
+  void endsASkipBeforeTheNewCommandsOfARestoredGroup() throws IOException {
+    skipCommands(9, createHead(9));
+    Receipt.Builder head = createHead(6).setEpoch(100);
+    head.addRestoresBuilder().setRestartEpoch(100).setKeptSequence(2);
+
+    assertThatCode(() -> skipCommands(4, head)).doesNotThrowAnyException();
   }
 
   @Test
