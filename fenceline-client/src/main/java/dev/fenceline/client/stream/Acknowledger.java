@@ -26,7 +26,7 @@ final class Acknowledger {
   private static final int MAX_PENDING_BATCHES = 16;
 
   /** Blocks that hold only maintenance results are acknowledged once there are this many. */
-  private static final int MAX_MAINTENANCE_BLOCKS = 1024;
+  static final int MAX_MAINTENANCE_BLOCKS = 1024;
 
   private final StreamContext context;
   private final int group;

@@ -104,8 +104,10 @@ final class CommandQueue {
 
   /** Blocks without commands count too, since pruning waits until they are finished. */
   boolean hasWorkAfter(long finishedCursor) {
+    long finishedSequence = CommandCursors.getCoveredSequence(finishedCursor);
     return !entries.isEmpty()
-        || significantSequence > CommandCursors.getCoveredSequence(finishedCursor);
+        || significantSequence > finishedSequence
+        || deliveredSequence - finishedSequence >= Acknowledger.MAX_MAINTENANCE_BLOCKS;
   }
 
   /** A zone move waits for the finished cursor, so no heartbeat interval may delay it. */

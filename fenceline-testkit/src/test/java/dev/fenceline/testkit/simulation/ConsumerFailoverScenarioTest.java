@@ -151,6 +151,27 @@ final class ConsumerFailoverScenarioTest {
   }
 
   @Test
+  void acknowledgesMaintenanceBlocksLikeASubscriber() {
+    startInstances(ClusterPlan.createDefault(1));
+    scenario.commitCommands(0, 1, Duration.ofSeconds(10));
+    long startSequence = getChain().size();
+    FailoverUpdate read =
+        FailoverUpdate.newBuilder().setSharedConsumer(1).setScope(CommandScope.SCOPE_ALL).build();
+    while (getChain().size() < startSequence + 1_024) {
+      scenario.awaitResult(second.getConsumer().submitFailoverUpdate(0, read));
+    }
+
+    cluster.runFor(TAKEOVER_LIMIT);
+
+    for (ExecutorNode node : List.of(first, second)) {
+      FailoverResult result =
+          scenario.awaitResult(node.getConsumer().submitFailoverUpdate(0, read));
+      assertThat(result.getAcknowledgedSequence()).isGreaterThan(startSequence + 1_000);
+    }
+    assertThat(first.isActive(0)).isTrue();
+  }
+
+  @Test
   void handsOverAtOnceWhenItIsClosed() {
     startInstances(ClusterPlan.createDefault(1));
     scenario.commitCommands(0, 2, Duration.ZERO);
