@@ -8,3 +8,4 @@ The final block interval has never run a site's loss, a burst or the ramps. A ho
 1. Do the promises hold for every decision, through the whole schedule and under a hot account?
 2. Is anything refused up to twice the load, outside the step without a quorum? Does the 3-minute rule depose the hot berth's honest leader?
 3. At 3 times a hot account's capacity, do the other decisions' commits and deliveries stay within 25%?
+4. One pair on 500 machines is no ratio, and their speed differs from day to day. So is this release slower than 0.3.0 on one-core hosts, in three alternating pairs on 25 machines with 4 groups?
