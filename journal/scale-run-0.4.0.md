@@ -12,7 +12,7 @@ These were written before the run. On 100 machines the hot group has 4 coordinat
 
 ## What ran
 
-The pool gives at most 500 machines. They were held for an hour, for five runs in this order. [The manual](../docs/performance.md#500-small-machines) has the tables.
+The pool gives at most 500 machines. They were held for an hour, for five runs in this order. [The figures](#the-figures) are below.
 
 | run | build | steps | `check` |
 | --- | --- | --- | --- |
@@ -74,3 +74,39 @@ Without that one, runs 3 and 5 both have a p99 of 78 ms in one group and 98 acro
 | A leader's host at most 50% busy | **Missed: 54%** under the faults, and 59% before them. | Run 1 had 51%, and was slower. |
 
 At 4 times the load, two saturated coordinators refused their excess and p99 was 442 ms. Under 0.3.0 one had fallen 20 s behind.
+
+## The figures
+
+One run of `ad8db9dd`, which lengthened its block interval sooner than this release does. **`check` passed on all 18.8 million decisions**, with `--signature-interval 16`.
+Latencies are in ms, as p50 / p99, and each is the upper bound of a 7% bucket. A p99 is infinite if over 1% of the decisions are refused or unknown.
+
+| seconds | step | commits/s | refused or unknown | single-group | multi-group | hot berth | delivery p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| | target | | 0 | p99 50 | p99 100 | p99 100 | 200 |
+| 220-280 | no fault | 14,926 | 0 | 26 / **106** | 33 / **147** | 63 / **254** | 180 |
+| 280-520 | the brief's faults | 14,928 | 0 | 24 / **90** | 30 / **115** | 66 / **279** | 156 |
+| 520-550 | the hot berth's leader is killed | 14,939 | 0 | 24 / **90** | 30 / **119** | 82 / **426** | 164 |
+| 550-590 | a ledger host is lost | 14,944 | 0 | 24 / **90** | 32 / **119** | 74 / **295** | 156 |
+| 590-630 | a site is lost | 14,946 | 0 | 31 / **188** | 41 / **279** | 78 / **442** | **393** |
+| 630-710 | the site returns | 14,929 | **2** | 28 / **127** | 37 / **180** | 98 / **475** | **229** |
+| 710-740 | one group has no quorum | 14,681 | 1.8% | 26 / infinite | 33 / infinite | 82 / 393 | infinite |
+| 740-770 | its quorum returns | 14,901 | **474** | 24 / **106** | 31 / **139** | 82 / **344** | 172 |
+| 770-780 | a skewed 2x burst | 27,481 | **693** | 32 / **279** | 39 / **885** | 94 / **508** | **819** |
+| 780-810 | after it | 15,673 | **5** | 25 / **127** | 32 / **164** | 82 / **360** | **238** |
+| 900-920 | twice the load | 29,802 | 0 | 28 / **94** | 35 / **119** | 78 / **344** | 172 |
+| 1000-1020 | 4 times the load | 59,196 | 3,624 | 43 / 393 | 51 / 492 | 139 / 721 | 557 |
+
+The faults were 5 leaders a minute killed or paused for 10 s, 2 liars in each of 5 groups, 3 hosts without power, 2 partitions of 2 hosts, and an empty disk. The site had 120 hosts, which lost power and their unsynced writes.
+A refusal counts at its decision's scheduled choice, up to 14 s after the refused launch. Those of the burst came from one group, whose leader lost 60% of its time to its hypervisor.
+
+Release 0.3.0 and this release then ran the first 550 s on the same hosts, once each. Neither refused anything, and `check` passed on this release's 7.4 million decisions.
+
+| under the brief's faults | single-group | multi-group | hot berth | delivery | a leader's host, % busy: median; highest |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 20 / 78 | 24 / 102 | 39 / 147 | 47 / 147 | 56; 89 |
+| `28057f07` | 22 / **94** | 25 / **119** | 39 / **180** | 47 / 147 | **54**; 71 |
+
+**The tail is no shorter than that of 0.3.0.** Stalled hosts set it: without one coordinator that lost 20% to its hypervisor, both have a p99 of 78 and 98.
+
+With 2,250 debits a second on one account in place of the hot berth, that group committed about 1,750 a second and kept its leader, in one unchecked run of `ad8db9dd`. It refused the rest, and a fifth of the ordinary decisions of its terminal's coordinator.
+Admitted debits took about a second. Ordinary commits of the other 19 coordinators kept their p99 of 111 ms, and the cluster its median delivery of 61 ms.
