@@ -7,7 +7,7 @@
 | attempt | result |
 | --- | --- |
 | Frames without a pause | No move passed its copy beside a faulty coordinator, whose abandoned reservations stayed older than the freeze timeout, or without the consumer's honest acknowledgements. |
-| **Bursts of 0.5 s after each clearing, freeze and activation, beside the honest consumer** | 12 to 14 moves complete in each run. |
+| **Bursts of 0.5 s after each clearing, freeze and activation, beside the honest consumer** | About 13 moves complete in a run. 30 seeds for each of 5 senders threw no exception. In 6 the consumer rightly refused to start below a generated acknowledgement, so the test now lets it start first. |
 | The engine fuzzer, 160 zone-move seeds with 30 rounds each | No failure. |
 | The same, changed to alter the records of every page: 100 seeds with 40 rounds each | No exception, and one false alarm. |
 

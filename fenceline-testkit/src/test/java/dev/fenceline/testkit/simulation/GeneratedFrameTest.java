@@ -123,6 +123,9 @@ class GeneratedFrameTest {
     Scenario scenario = createScenario(sender);
     SimulatedCluster cluster = scenario.cluster;
     Node node = findNode(cluster, sender);
+    // The consumer would refuse to start below an acknowledgement that was generated with its key.
+    scenario.awaitCommit(scenario.startCommit(0, "first", Scenario.createLease("vessel", 0, 1)));
+    scenario.awaitSettlement();
     Map<String, Integer> counts = new TreeMap<>();
     var zones =
         new ZoneMoveOperator(
