@@ -10,6 +10,6 @@ Every command of a retained block can now have a row. That deleted the lookup's 
 
 **Rejected, on paper.** Denying a claim without a row drops the commands of disjoint filters. Keying such rows by cursor needs the cursor in every report and lookup.
 
-**Cost.** Rows stay longer by the wait. Marks from version 4 lack the lag, so a command that has waited across one, and is unclaimed when that mark is pruned, never starts and reads `EXPIRED`.
+**Cost.** Rows stay longer by the wait. Marks from version 4 lack the lag, so a command that has waited across one, and is unclaimed when that mark is pruned, never starts and reads `EXPIRED`. That is a [known issue](../docs/known-issues.md).
 
 **Tests.** `SharedConsumerTest.grantsOneClaimOfACommandThatWasQueuedBeyondTheRetention` and `keepsTheReportOfAQueuedCommandForAsLongAsItsBlock`.

@@ -37,7 +37,7 @@ Both need a new option, by which a subscriber declares that it runs commands, or
 
 ## Verification
 
-`models/executor_scopes.pml` has 4.2 million states and 9 broken variants.
+`models/executor_scopes.pml` has 9.6 million states and 9 broken variants.
 `ExecutorScopeScenarioTest` restarts, adds and revokes real clients in a random order, and names no bug. These changes of the engine each fail it:
 
 | change | failed seeds of 60 |

@@ -11,6 +11,6 @@
 | The engine fuzzer, 160 zone-move seeds with 30 rounds each | No failure. |
 | The same, changed to alter the records of every page: 100 seeds with 40 rounds each | No exception, and one false alarm. |
 
-The false alarm was a page with a forged `guaranteed_lease_end`, for which the target promised a retention that it did not keep. A group trusts its operator's pages, so the check of outcomes now ends at a forged one. Exceptions and differences between engines still count.
+The false alarm was a page with a forged `guaranteed_lease_end`, for which the target promised a retention that it did not keep. A group trusts its operator's pages, so the check of outcomes omits the decisions that a forged one names. At first it ended at such a page for all decisions, which a review by a model undid. Exceptions and differences between engines still count.
 
 **Not covered.** The records of a restore's `StatePage` stay opaque. The fuzzers reach that step too rarely: it was accepted once in those 4,800 rounds.

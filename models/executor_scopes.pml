@@ -31,6 +31,7 @@ byte cursor[2], epoch[2], claimant[2];
 
 /* The facts that no process can read. */
 bool may_have_started[COMMIT_COUNT + 1], must_start[COMMIT_COUNT + 1];
+bool was_pending_at_change[COMMIT_COUNT + 1];
 byte last_token[2];
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
@@ -63,6 +64,7 @@ inline create_state(s) {
 }
 
 inline replace_states(i, new_scope) {
+  for (k : PASSED_CURSOR + 1 .. head) { was_pending_at_change[k] = true }
 #ifdef MERGE_AT_HIGHEST_CURSOR
   first_cursor = MAX(cursor[0], cursor[1]);
 #else
@@ -157,7 +159,7 @@ end:
   :: atomic {
        for (k : 1 .. PASSED_CURSOR) {
          assert(may_have_started[k] || declared[crane_of[k]] == REVOKED ||
-                (k > LEDGER_CURSOR && !must_start[k]))
+                (k > LEDGER_CURSOR && was_pending_at_change[k] && !must_start[k]))
        }
        k = 0 }
   od

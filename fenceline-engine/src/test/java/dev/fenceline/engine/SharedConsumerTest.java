@@ -309,6 +309,25 @@ final class SharedConsumerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A retention mark of version 4 does not record the commits that were queued",
+      withExceptions = IllegalStateException.class)
+  void grantsTheClaimOfACommandThatWasQueuedBeyondTheRetentionUnderVersion4() {
+    DecisionKey queued =
+        queueCommandBeyondRetention(ProtocolVersion.V4, 1, () -> takeOver(1, createUndeclared(1)));
+    switchVersion();
+    assertThat(takeOver(1, createUnfiltered(1)).getScope()).isEqualTo(CommandScope.SCOPE_ALL);
+    Query.Builder query =
+        Query.newBuilder().setAppliedEffects(queued).setAppliedResource(QUEUED_CRANE);
+    CommandReport command = getGroup().readAnswer(query).getAppliedEffects().getCommandReports(0);
+
+    // A failure of the setup is an AssertionError, which is not expected.
+    if (claimCommand(1, createUnfiltered(1), command).getDeniedCursorsCount() > 0) {
+      throw new IllegalStateException("the group has denied the only claim");
+    }
+  }
+
+  @Test
   void keepsTheReportOfAQueuedCommandForAsLongAsItsBlock() {
     DecisionKey queued = queueCommandBeyondRetention(1, () -> takeOver(1, createUnfiltered(1)));
     long appliedSequence = getSequence();
@@ -338,9 +357,16 @@ final class SharedConsumerTest {
   }
 
   private DecisionKey queueCommandBeyondRetention(int applicationCount, Runnable startExecutors) {
+    return queueCommandBeyondRetention(ProtocolVersion.LATEST, applicationCount, startExecutors);
+  }
+
+  private DecisionKey queueCommandBeyondRetention(
+      ProtocolVersion version, int applicationCount, Runnable startExecutors) {
     cluster =
         new TestCluster(
-            Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L, Setting.RETENTION_SECONDS, 60L), 1);
+            Map.of(Setting.RESOURCE_FLUSH_INTERVAL_MS, 0L, Setting.RETENTION_SECONDS, 60L),
+            1,
+            version);
     operator = new TestZoneMoves(cluster);
     group = 1;
     startExecutors.run();

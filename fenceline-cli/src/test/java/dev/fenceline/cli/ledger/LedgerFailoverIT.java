@@ -184,7 +184,13 @@ final class LedgerFailoverIT {
       assertThat(lookup.output()).contains("\"REFUSED\"", "\"application\"", "wind too strong");
       assertThat(awaitState(commitCommand(BROKEN_CRANE), BROKEN_CRANE))
           .isEqualTo(CommandState.COMMAND_UNKNOWN);
-      assertThat(awaitState(refused, BROKEN_CRANE)).isEqualTo(CommandState.COMMAND_REFUSED);
+      assertThat(
+              ledger
+                  .awaitCommandState(refused, BROKEN_CRANE, TIMEOUT)
+                  .join()
+                  .getRefusals(0)
+                  .getReason())
+          .isEqualTo("hoist fault");
     }
   }
 

@@ -12,7 +12,6 @@ import dev.fenceline.client.FencelineClient;
 import dev.fenceline.client.Outcome;
 import dev.fenceline.client.ledger.LedgerClient;
 import dev.fenceline.protocol.Principal;
-import dev.fenceline.protocol.config.Setting;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.file.DurableFiles;
 import dev.fenceline.protocol.wire.ResourceQuery;
@@ -20,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,17 +36,8 @@ class ReplacedShardIT {
 
   @Test
   void copiesTheStateOnlyAtTheFirstStart() throws Exception {
-    Map<Setting, Long> settings =
-        Map.of(
-            Setting.MIN_FREE_DISK_BYTES,
-            0L,
-            Setting.RETENTION_SECONDS,
-            10L,
-            Setting.DATE_GRANULARITY_SECONDS,
-            1L,
-            Setting.MAX_ATTEMPT_LIFETIME_MS,
-            5_000L);
-    try (LocalCluster cluster = LocalCluster.initialize(root, 1, 1, 1, settings);
+    try (LocalCluster cluster =
+            LocalCluster.initialize(root, 1, 1, 1, StateCopyIT.SHORT_RETENTION);
         FencelineClient client =
             FencelineClient.open(
                 root, Principal.ofCoordinator(0), ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {

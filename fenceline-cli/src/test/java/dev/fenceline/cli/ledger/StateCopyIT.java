@@ -47,7 +47,7 @@ class StateCopyIT {
   private static final String BERTH = ZONE + "/berth";
   private static final Principal SHARD = Principal.ofConsumer(0);
   private static final int LEASE_COUNT = 1_200;
-  private static final Map<Setting, Long> SHORT_RETENTION =
+  static final Map<Setting, Long> SHORT_RETENTION =
       Map.of(
           Setting.MIN_FREE_DISK_BYTES,
           0L,

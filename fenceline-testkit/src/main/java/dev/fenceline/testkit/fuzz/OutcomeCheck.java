@@ -3,6 +3,7 @@ package dev.fenceline.testkit.fuzz;
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.engine.block.BlockInput;
+import dev.fenceline.engine.state.KeySpace;
 import dev.fenceline.protocol.batch.ParsedBatch;
 import dev.fenceline.protocol.config.RetentionPolicy;
 import dev.fenceline.protocol.wire.Answer;
@@ -12,8 +13,10 @@ import dev.fenceline.protocol.wire.ErrorCode;
 import dev.fenceline.protocol.wire.Query;
 import dev.fenceline.protocol.wire.Result;
 import dev.fenceline.protocol.wire.Verdict;
+import dev.fenceline.protocol.wire.ZoneRecords;
 import dev.fenceline.testkit.simulation.invariant.Violations;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +30,11 @@ final class OutcomeCheck {
   private final Violations violations;
   private final Map<DecisionKey, Verdict> verdicts = new HashMap<>();
   private final Set<ByteString> genuinePages;
-  private long clockSeconds;
 
-  /** A group trusts the outcomes in the operator's pages. */
-  private boolean hasForgedPage;
+  /** The originals that an altered page names. A group trusts the operator's records of them. */
+  private final Set<DecisionKey> forgedDecisions = new HashSet<>();
+
+  private long clockSeconds;
 
   /** {@code chain} has the results of the run that the checked blocks continue. */
   OutcomeCheck(RetentionPolicy policy, int group, List<BlockResults> chain, Violations violations) {
@@ -57,13 +61,9 @@ final class OutcomeCheck {
     for (ParsedBatch batch : block.batches()) {
       for (ParsedBatch.ParsedRequest parsed : batch.requests()) {
         Result result = StreamBlock.parseResult(replies.next());
-        hasForgedPage |=
-            result.getZoneMove().hasImportedPage()
-                && !genuinePages.contains(result.getZoneMove().getImportedPage().getRecords());
-        if (hasForgedPage) {
-          continue;
-        }
-        if (result.getVerdict().hasOutcome()) {
+        if (result.getZoneMove().hasImportedPage()) {
+          recordPage(result.getZoneMove().getImportedPage().getRecords());
+        } else if (result.getVerdict().hasOutcome()) {
           checkVerdict(result.getVerdict());
         } else if (result.hasRead()) {
           checkAnswer(parsed.request().getRead().getQuery(), result.getRead().getAnswer());
@@ -73,7 +73,24 @@ final class OutcomeCheck {
     violations.throwFirst();
   }
 
+  private void recordPage(ByteString page) {
+    if (!genuinePages.contains(page)) {
+      ZoneRecords records = KeySpace.parseRow(ZoneRecords.parser(), page.toByteArray());
+      records
+          .getDecisionsList()
+          .forEach(each -> forgedDecisions.add(toOriginal(each.getDecision())));
+      records.getCommitsList().forEach(each -> forgedDecisions.add(toOriginal(each.getDecision())));
+    }
+  }
+
+  private static DecisionKey toOriginal(DecisionKey decision) {
+    return decision.toBuilder().clearIsCompensation().build();
+  }
+
   private void checkVerdict(Verdict verdict) {
+    if (forgedDecisions.contains(toOriginal(verdict.getDecision()))) {
+      return;
+    }
     Verdict first = verdicts.computeIfAbsent(verdict.getDecision(), _ -> verdict);
     violations.check(
         first.getOutcome().equals(verdict.getOutcome()),
@@ -86,7 +103,9 @@ final class OutcomeCheck {
   private void checkAnswer(Query query, Answer answer) {
     Verdict verdict =
         verdicts.get(query.hasOutcome() ? query.getOutcome() : query.getAppliedEffects());
-    if (verdict == null || query.getIsDateImplicit()) {
+    if (verdict == null
+        || query.getIsDateImplicit()
+        || forgedDecisions.contains(toOriginal(verdict.getDecision()))) {
       return;
     }
     violations.check(
