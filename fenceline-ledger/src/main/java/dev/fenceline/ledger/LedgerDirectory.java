@@ -33,6 +33,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -164,14 +165,13 @@ public final class LedgerDirectory {
       Receipt head = request.head();
       boolean isRestoreAbandoned =
           head != null && ledger.isRestoreAbandoned(Restores.getRestartEpoch(head));
-      checkUnfinishedSkip(directory, state, request, isRestoreAbandoned);
+      long throughSequence = coverUnfinishedSkip(directory, state, request, isRestoreAbandoned);
       FailoverState replicated = request.replicated();
       // A shard with a standby must refuse the same commands as that one, so it follows the stream.
       boolean adoptsOutages =
           hasOutageList(replicated)
               && precedesOutages(state.getPosition(group), replicated)
               && (request.skipsCommands() || !replicated.getOutages().getIsShared());
-      long throughSequence = request.throughSequence();
       if (adoptsOutages && request.skipsCommands()) {
         throughSequence = extendSkip(group, throughSequence, replicated);
       }
@@ -264,8 +264,11 @@ public final class LedgerDirectory {
     return replicated.hasOutages() && !replicated.getOutages().getIsOverflowed();
   }
 
-  /** The sequences of an abandoned restore say nothing about the running history. */
-  private static void checkUnfinishedSkip(
+  /**
+   * Returns the last block of the recovery, and throws unless it covers an unfinished skip. The
+   * sequences of an abandoned restore say nothing about the running history.
+   */
+  private static long coverUnfinishedSkip(
       Path directory, GroupState state, RecoveryRequest request, boolean isRestoreAbandoned)
       throws IOException {
     Recoveries previous = state.getRecoveries();
@@ -274,6 +277,12 @@ public final class LedgerDirectory {
             ? previous.getSkipEndSequenceBefore(state.getUnverifiedRestore().getRestartEpoch())
             : previous.getSkipEndSequence();
     Receipt head = request.head();
+    if (request.skipsCommands() && head != null && !isRestoreAbandoned) {
+      OptionalLong interruptedEnd = previous.findInterruptedSkipEnd(head);
+      if (interruptedEnd.isPresent()) {
+        return Math.max(request.throughSequence(), interruptedEnd.getAsLong());
+      }
+    }
     boolean coversSkip =
         request.skipsCommands()
             && head != null
@@ -283,6 +292,7 @@ public final class LedgerDirectory {
           "%s has an unfinished `--commands skip` through sequence=%d, so it lacks commands that may have run, and is unchanged. Use `--commands skip` again, without `--through-sequence`. If that skip was a mistake, first put back the directory that it renamed to %s.replaced-TIME, or add `--rebuild` if there is none"
               .formatted(directory, previous.getSkipEndSequence(), directory.getFileName()));
     }
+    return request.throughSequence();
   }
 
   /**

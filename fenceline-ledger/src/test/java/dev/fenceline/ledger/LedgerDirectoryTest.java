@@ -1,7 +1,6 @@
 package dev.fenceline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fenceline.client.delivery.Position;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LedgerDirectoryTest {
   private static final LedgerRecovery RECOVERY =
@@ -108,16 +106,17 @@ final class LedgerDirectoryTest {
   }
 
   /** The restore has kept block 2, and blocks 5 and 6 have commands from after its acceptance. */
-  @Test
-  @ExpectedToFail(
-      value = "The end of the unfinished skip is a sequence of the lost history",
-      withExceptions = AssertionError.class)
-  void endsASkipBeforeTheNewCommandsOfARestoredGroup() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1, 2", "4, 4"})
+  void endsASkipBeforeTheNewCommandsOfARestoredGroup(long throughSequence, long expectedSequence)
+      throws IOException {
     skipCommands(9, createHead(9));
     Receipt.Builder head = createHead(6).setEpoch(100);
     head.addRestoresBuilder().setRestartEpoch(100).setKeptSequence(2);
 
-    assertThatCode(() -> skipCommands(4, head)).doesNotThrowAnyException();
+    skipCommands(throughSequence, head);
+
+    assertThat(readLastRecovery().getThroughSequence()).isEqualTo(expectedSequence);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.fenceline.client.delivery.DeliveredBlock;
 import dev.fenceline.client.delivery.Delivery;
 import dev.fenceline.client.stream.StreamBlock;
 import dev.fenceline.client.stream.VerifiedBlock;
+import dev.fenceline.ledger.state.Recoveries;
 import dev.fenceline.ledger.storage.Journal;
 import dev.fenceline.protocol.effect.Effect;
 import dev.fenceline.protocol.effect.PartCodec;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,6 +57,7 @@ final class SkipSequencesTest {
   private long restartEpoch;
   private int deliveredCount;
   private boolean isVerified;
+  private boolean shortensSkips;
   private Path directory;
   private GroupLedger ledger;
 
@@ -65,6 +68,14 @@ final class SkipSequencesTest {
   @AfterEach
   void closeLedger() throws IOException {
     ledger.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void runsOnlyThatCommandIfEachInterruptedSkipIsShortened(long seed, @TempDir Path root)
+      throws IOException {
+    shortensSkips = true;
+    runsOnlyTheCommandThatFollowsTheSkip(seed, root);
   }
 
   @ParameterizedTest
@@ -141,10 +152,15 @@ final class SkipSequencesTest {
   /** Like {@link LedgerDirectory#recoverGroup}, refuses to execute during an unfinished skip. */
   private void addRecovery(boolean skipsCommands) throws IOException {
     restartShard();
-    if (skipsCommands || ledger.getDurableState().getRecoveries().getSkipEndSequence() == 0) {
+    Recoveries recoveries = ledger.getDurableState().getRecoveries();
+    if (skipsCommands || recoveries.getSkipEndSequence() == 0) {
+      OptionalLong shortestEnd =
+          shortensSkips
+              ? recoveries.findInterruptedSkipEnd(getBlock(history.getLast()).receipt())
+              : OptionalLong.empty();
       ledger.addRecovery(
           LedgerRecovery.newBuilder()
-              .setThroughSequence(history.size())
+              .setThroughSequence(shortestEnd.orElse(history.size()))
               .setEndEpoch(restartEpoch + 1)
               .setSkipsCommands(skipsCommands)
               .build());

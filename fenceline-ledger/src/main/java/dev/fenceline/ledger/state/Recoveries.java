@@ -14,6 +14,7 @@ import dev.fenceline.protocol.wire.Receipt;
 import dev.fenceline.protocol.wire.UnverifiedRestore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The operator's recoveries of one group, and the commands that they skipped. */
 public final class Recoveries {
@@ -49,6 +50,17 @@ public final class Recoveries {
   /** Returns the last block whose commands the recovery in progress skips, or 0. */
   public long getSkipEndSequence() {
     return isSkippingCommands() ? recoveries.getLast().getThroughSequence() : 0;
+  }
+
+  /**
+   * Returns the end of the skip in progress in the history of {@code head}, if a restore has
+   * interrupted that skip. The commands that the restore has imported are skipped by timestamp.
+   */
+  public OptionalLong findInterruptedSkipEnd(Receipt head) {
+    return isSkippingCommands() && Restores.getRestartEpoch(head) > getLastEpoch()
+        ? OptionalLong.of(
+            Math.min(getSkipEndSequence(), head.getRestoresList().getLast().getKeptSequence()))
+        : OptionalLong.empty();
   }
 
   /** Returns the last block that the recovery in progress may repeat. */
