@@ -4,6 +4,6 @@
 
 **Cause.** `PERMISSION_DENIED` from one group's stream or update ended the whole executor.
 
-**Fix.** It is now handled like an unknown shared consumer: the instance stops in that group, and ends only if every group refuses it. It sends that group nothing until its cluster file has the group again.
+**Fix.** It is now handled like an unknown shared consumer: the instance stops in that group, and ends only if every group [keeps refusing it](bug-swapped-group-ends-the-executor.md). It sends that group nothing until its cluster file has the group again.
 
 **Tests.** `CommandClaimScenarioTest.continuesInItsOtherGroupsAfterItLosesOne` and `resumesInAGroupThatItLosesAndRegains`.

@@ -5,6 +5,7 @@ import dev.fenceline.client.delivery.CommandExecutor;
 import dev.fenceline.client.delivery.CommandId;
 import dev.fenceline.client.delivery.CommandResult;
 import dev.fenceline.client.delivery.ExecutorOptions;
+import dev.fenceline.protocol.config.ClusterConfig;
 import dev.fenceline.protocol.runtime.Environment;
 import dev.fenceline.protocol.runtime.Scheduler;
 import java.util.List;
@@ -149,7 +150,14 @@ public final class ExecutorEndpoint implements CommandExecutor {
 
   /** A conflict stops only its own group, unless no other is left. */
   private void onConflict(Throwable failure) {
-    if (executors.values().stream().allMatch(GroupExecutor::hasConflict)) {
+    Environment environment = consumer.getEnvironment();
+    ClusterConfig.Member self =
+        environment.config().members().get(environment.keyring().getPrincipal());
+    // A group that the consumer has just gained may have no executor yet.
+    if (self == null
+        || self.consumedGroups().stream()
+            .map(executors::get)
+            .allMatch(executor -> executor != null && executor.hasFinalDenial())) {
       onFailure(failure);
     }
   }

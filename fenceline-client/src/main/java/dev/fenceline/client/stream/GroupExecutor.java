@@ -48,6 +48,9 @@ final class GroupExecutor {
   private static final long RETRY_INTERVAL_MS = 1_000;
   private static final long STALL_TIMEOUT_MS = 5_000;
 
+  /** A group and this process learn of a membership change at different times. */
+  private static final long DENIAL_TIMEOUT_MS = 5_000;
+
   /** Acknowledged blocks are delivered again, since the group's cursors decide what runs. */
   private static final StreamMode MODE =
       new StreamMode(true, Long.MAX_VALUE, Long.MAX_VALUE, /* needsEveryEffect= */ false);
@@ -99,6 +102,19 @@ final class GroupExecutor {
   /** Whether the last own result has this instance's scope, which the group has then recorded. */
   private boolean isAdmitted;
 
+  /** The membership generation for which {@link #memberChangeCount} is computed. */
+  private int countedGeneration;
+
+  private long memberChangeCount;
+
+  /** The member change count when the last certified update was sent. */
+  private long declaredChangeCount;
+
+  /** The member change count at the last denial, and the first denial's time under that count. */
+  private long deniedChangeCount;
+
+  private long denialStartTimeMs;
+  private boolean isDenialFinal;
   private boolean isClosing;
   private boolean hasConflict;
   private String refusalMessage = "";
@@ -130,9 +146,24 @@ final class GroupExecutor {
     return status;
   }
 
-  /** Returns whether the group has refused this instance or its shared consumer. */
-  boolean hasConflict() {
-    return hasConflict;
+  /** Returns whether the group refuses this instance, and no membership change explains it. */
+  boolean hasFinalDenial() {
+    return hasConflict && isDenialFinal && deniedChangeCount == getMemberChangeCount();
+  }
+
+  /** Returns the number of membership changes that name this consumer. */
+  private long getMemberChangeCount() {
+    ClusterConfig config = environment.config();
+    if (config.getGeneration() != countedGeneration) {
+      countedGeneration = config.getGeneration();
+      memberChangeCount = config.log().countChangesOf(environment.keyring().getPrincipal());
+    }
+    return memberChangeCount;
+  }
+
+  /** A group forgets an instance that leaves it, and takes it for a subscriber if it returns. */
+  private boolean mayBeForgotten() {
+    return declaresScope() && declaredChangeCount != getMemberChangeCount();
   }
 
   /** Returns whether the cluster file gives this consumer the group. Any thread may call it. */
@@ -257,6 +288,7 @@ final class GroupExecutor {
     // delivery.
     if (subscription != null
         && options.acknowledgesBlocks()
+        && !mayBeForgotten()
         && subscription.getPosition().getSequence() > subscribedSequence) {
       Position delivered = subscription.getPosition();
       long sequence = Math.min(finishedSequence, delivered.getSequence());
@@ -335,7 +367,7 @@ final class GroupExecutor {
     } else if (wrapper.getCause() instanceof DeliveryException failure
         && failure.getCode() == DeliveryException.Code.PERMISSION_DENIED) {
       refusalMessage = String.valueOf(failure.getMessage());
-      onDenied(failure);
+      onDenied(failure, DENIAL_TIMEOUT_MS);
     } else {
       terminate(wrapper.getCause());
     }
@@ -425,7 +457,7 @@ final class GroupExecutor {
     if (refusedUpdate != null) {
       update = refusedUpdate.clearReports();
       refusedUpdate = null;
-    } else if (state == null || !isStateCurrent || (declaresScope() && !isAdmitted)) {
+    } else if (state == null || !isStateCurrent || (declaresScope() && !isAdmitted) || mayBeForgotten()) {
       update = role.startUpdate(FailoverAction.FAILOVER_READ);
     } else if (claims != null) {
       update = createAdvance(claims, state);
@@ -481,12 +513,14 @@ final class GroupExecutor {
       update.setScope(getScope());
     }
     sendTimeMs = role.getTimeMs();
+    long changeCount = getMemberChangeCount();
     pendingUpdate = streams.getFailoverChannel().submitUpdate(group, update.build());
     var unused =
         pendingUpdate.whenCompleteAsync(
             (result, failure) -> {
               pendingUpdate = null;
               if (failure == null) {
+                declaredChangeCount = changeCount;
                 onUpdateCertified(update, result);
               } else if (failure instanceof RefusalException refusal) {
                 refusedUpdate = update.getReturnedClaimsCount() > 0 ? update : null;
@@ -542,19 +576,25 @@ final class GroupExecutor {
     ErrorCode code = refusal.getRefusal().getCode();
     var failure =
         new DeliveryException(DeliveryException.Code.PERMISSION_DENIED, group, refusalMessage);
-    if (refusal.getReason().getCode() == ReasonCode.SHARED_CONSUMER_UNKNOWN
-        || code == ErrorCode.PERMISSION_DENIED) {
-      onDenied(failure);
+    if (refusal.getReason().getCode() == ReasonCode.SHARED_CONSUMER_UNKNOWN) {
+      onDenied(failure, /* timeoutMs= */ 0);
+    } else if (code == ErrorCode.PERMISSION_DENIED) {
+      onDenied(failure, DENIAL_TIMEOUT_MS);
     } else if (code == ErrorCode.INVALID_ARGUMENT) {
       terminate(failure);
     }
   }
 
   /** The instance starts no further command in this group, until the group admits it again. */
-  private void onDenied(DeliveryException failure) {
+  private void onDenied(DeliveryException failure, long timeoutMs) {
     if (!hasConflict) {
       LOGGER.error("This instance runs no command in group={}: {}", group, refusalMessage);
     }
+    if (!hasConflict || deniedChangeCount != getMemberChangeCount()) {
+      deniedChangeCount = getMemberChangeCount();
+      denialStartTimeMs = role.getTimeMs();
+    }
+    isDenialFinal = role.getTimeMs() - denialStartTimeMs >= timeoutMs;
     hasConflict = true;
     restartAfterDelay();
     if (pendingUpdate != null) {

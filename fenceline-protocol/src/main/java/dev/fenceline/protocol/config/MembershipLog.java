@@ -132,11 +132,16 @@ public final class MembershipLog {
 
   /** Returns whether a change has added, edited or removed {@code member}. */
   public boolean hasChangeOf(Principal member) {
+    return countChangesOf(member) > 0;
+  }
+
+  public long countChangesOf(Principal member) {
     return streamChanges()
-        .anyMatch(
+        .filter(
             change ->
                 change.hasMember()
-                    && Principal.decode(change.getMember().getPrincipal()).equals(member));
+                    && Principal.decode(change.getMember().getPrincipal()).equals(member))
+        .count();
   }
 
   /** Returns the last restart epoch of {@code group} whose commands are reconciled, or 0. */

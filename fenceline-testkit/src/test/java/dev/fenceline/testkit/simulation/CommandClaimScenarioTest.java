@@ -1,6 +1,7 @@
 package dev.fenceline.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fenceline.client.Branch;
@@ -175,12 +176,76 @@ final class CommandClaimScenarioTest {
     assertThat(started).containsExactly("slow-0", "slow-3", "slow-4");
   }
 
+  @Test
+  void followsEditsThatSwapItsOnlyGroup() {
+    createCluster(2, ProtocolVersion.LATEST);
+    first = startInstance(1, OPTIONS);
+    cluster.runUntil(
+        Scenario.TIMEOUT, "it is active", () -> first.isActive(0) && first.isActive(1));
+
+    for (int index = 0; index < 20; index++) {
+      int group = index % 2;
+      assignGroups(first, List.of(group));
+      cluster.runUntil(
+          TAKEOVER_TIMEOUT,
+          "it is active only in group " + group,
+          () -> first.isActive(group) && !first.isActive(1 - group));
+    }
+
+    assertThat(first.getExecutor().getTermination()).isNotDone();
+  }
+
+  @Test
+  void endsIfEveryGroupKeepsDenyingIt() {
+    createCluster(2, ProtocolVersion.LATEST);
+    RestoreSimulation.declareLedgerShard(cluster, new MembershipOperator(cluster));
+    cluster.runFor(TAKEOVER_TIMEOUT);
+    cluster.getConsumer().kill();
+
+    ExecutorNode shard = startInstance(0, OPTIONS);
+
+    assertThatThrownBy(() -> cluster.runFor(TAKEOVER_TIMEOUT))
+        .hasMessageContaining("the executor of " + shard.getPrincipal() + " failed");
+  }
+
+  @Test
+  void keepsCommandsForANewConsumerAfterAStandbyHasMissedTheLossOfItsGroup() {
+    scenario = new Scenario(ClusterPlan.createDefault(2), 4);
+    cluster = scenario.cluster;
+    assignGroups(Principal.ofConsumer(4), List.of(1));
+    ExecutorOptions options = createOptions(1).withResourceFilter(name -> name.endsWith("busy"));
+    first = startInstance(1, options);
+    cluster.runUntil(Scenario.TIMEOUT, "it is active", () -> first.isActive(0));
+    ExecutorNode standby = startInstance(2, options);
+    assignGroups(Principal.ofConsumer(3), List.of(1));
+    cluster.runFor(TAKEOVER_TIMEOUT);
+    standby.getProcess().pause();
+    for (List<Integer> groups : List.of(List.of(1), List.of(0, 1))) {
+      assignGroups(standby, groups);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    standby.getProcess().resume();
+    cluster.runFor(TAKEOVER_TIMEOUT);
+
+    assignGroups(Principal.ofConsumer(4), List.of(0, 1));
+    cluster.runFor(Duration.ofSeconds(1));
+    commitCommands("idle", 1);
+    cluster.runFor(TAKEOVER_TIMEOUT);
+    startInstance(4, createOptions(4).withResourceFilter(name -> name.endsWith("idle")));
+
+    waitUntilStarted("idle-0", TAKEOVER_TIMEOUT);
+  }
+
   private void assignGroups(ExecutorNode node, List<Integer> groups) {
+    assignGroups(node.getPrincipal(), groups);
+  }
+
+  private void assignGroups(Principal consumer, List<Integer> groups) {
     MembershipChange.Builder change =
         MembershipChanges.createMemberChange(
             cluster.getConfig(),
-            node.getPrincipal(),
-            cluster.getConfig().getMember(node.getPrincipal()));
+            consumer,
+            cluster.getConfig().getMember(consumer));
     change.getMemberBuilder().getEntryBuilder().clearGroups().addAllGroups(groups);
     new MembershipOperator(cluster).submitChange(change);
   }
