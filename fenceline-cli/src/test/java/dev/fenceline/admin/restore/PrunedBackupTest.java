@@ -91,6 +91,21 @@ class PrunedBackupTest extends MovedZoneTestBase {
   }
 
   @Test
+  void reportsTheVersionsOfAPurgedZoneAsPruned() throws IOException {
+    replaceShardWithApplication();
+    commitEffects(Planner.createLease(0, start));
+    purgeCopy(moveZone(0, 1));
+    cluster.pruneBlocks();
+    HistoryAnswer expected = HistoryAnswer.newBuilder().setPrunedVersion(1).build();
+    assertThat(readHistory()).isEqualTo(expected);
+    dropCheckpoint(getSequence(0));
+
+    restartEmpty(WAIVER_IDS, List.of());
+
+    assertThat(readHistory()).isEqualTo(expected);
+  }
+
+  @Test
   void repairsNoCommitThatTheBackupHasPruned() throws IOException {
     Planner.Run pruned = commitEffects(Planner.createLine(0));
     cluster.pruneBlocks();

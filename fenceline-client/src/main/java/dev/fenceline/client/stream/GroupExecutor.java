@@ -457,7 +457,10 @@ final class GroupExecutor {
     if (refusedUpdate != null) {
       update = refusedUpdate.clearReports();
       refusedUpdate = null;
-    } else if (state == null || !isStateCurrent || (declaresScope() && !isAdmitted) || mayBeForgotten()) {
+    } else if (state == null
+        || !isStateCurrent
+        || (declaresScope() && !isAdmitted)
+        || mayBeForgotten()) {
       update = role.startUpdate(FailoverAction.FAILOVER_READ);
     } else if (claims != null) {
       update = createAdvance(claims, state);

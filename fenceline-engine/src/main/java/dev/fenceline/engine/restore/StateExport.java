@@ -138,10 +138,27 @@ public final class StateExport {
         .anyMatch(move -> !isActivated(move.id()));
   }
 
+  /** Returns whether the version may be from a move to this group that the pages lack. */
+  private boolean hasLaterImport(Resource resource) {
+    return state.ownership.getShardMap().listMoves(resource.getName()).stream()
+        .filter(move -> move.target() == state.group)
+        .anyMatch(move -> getRow(move).hasClearCursor() && !isActivated(move.id()));
+  }
+
   private void addResource(Resource resource, Pages pages) throws IOException {
     long version = resource.history.findFirstVersion(sequence) - 1;
     boolean isOverwritten = isOverwritten(resource);
-    if (version == 0 || (isOverwritten && version == resource.version)) {
+    if (version == 0) {
+      return;
+    }
+    if (isOverwritten && version == resource.version) {
+      if (!hasLaterImport(resource)) {
+        // A purge keeps only the version, up to which the history reads as pruned.
+        ZoneResource record =
+            ZoneResource.newBuilder().setResource(resource.getName()).setVersion(version).build();
+        pages.records.getCopiedBuilder().addResources(record);
+        pages.countBytes(record.getSerializedSize());
+      }
       return;
     }
     for (ZoneResource record :

@@ -243,9 +243,7 @@ final class CommandClaimScenarioTest {
   private void assignGroups(Principal consumer, List<Integer> groups) {
     MembershipChange.Builder change =
         MembershipChanges.createMemberChange(
-            cluster.getConfig(),
-            consumer,
-            cluster.getConfig().getMember(consumer));
+            cluster.getConfig(), consumer, cluster.getConfig().getMember(consumer));
     change.getMemberBuilder().getEntryBuilder().clearGroups().addAllGroups(groups);
     new MembershipOperator(cluster).submitChange(change);
   }
