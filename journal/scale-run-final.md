@@ -59,3 +59,8 @@ The slowest tenth of the leaders had more work, 165 decisions/s against 126, and
 | A group at 3 times its capacity | Reached 2.5 times. After 40 s it committed 1,759/s, with no unknown outcome and no leader change in 220 s. **In the first 40 s it committed 481/s, and 3,629 outcomes were unknown.** | The whole load began in one instant. The leader's host had no idle time, lost 20% to its hypervisor, and spent 10 to 16% compiling. The simulator does not show it: at 10 times its capacity in one instant, 3 of 10,489 admitted commits failed. It has no compiler, so I suspect cold code, but did not confirm that. No remedy was tried. |
 | Other groups within 25% | Commits: met throughout. Delivery: met after 40 s, and **6 times slower before.** | Probably the reservations of the debits that timed out. |
 | A leader's host at most 50% busy | **Missed: 57%,** with the 6 points that its hypervisor took. | |
+
+## Three pairs on 25 machines
+
+[The manual](../docs/performance.md#040-beside-030) has the table. The steady p99 of 0.4.0 was lower in two pairs and higher in one, so its ratio is about 1, and the doubled tail on 500 machines is no evidence of a regression.
+Two differences held in every pair: a median that is 2 to 3 ms higher, as [the longer block interval](block-interval.md) would cause, and a longer tail in the 30 s around a leader's kill. In the third pair another leader also fell silent. I did not find the cause of that tail.
