@@ -7,3 +7,5 @@
 - **Cost:** one update in each group for each such change.
 - **Open:** an acknowledgement that it has made before it learns of the changes still counts once, which affects a handover that is in progress at that time. A model-run tester showed it in 3 of 3 runs on real processes. It has no test yet.
 - **Test:** `CommandClaimScenarioTest.keepsCommandsForANewConsumerAfterAStandbyHasMissedTheLossOfItsGroup`.
+- **Tried for that remainder:** keeping the instance's record at a removal. It passes `SharedConsumerTest.skipsNothingForTheLateAcknowledgementOfAnInstanceThatHasLeftAndReturned`, which is expected to fail, but breaks four other cases, since a removal is how an instance ends.
+  Exempting only its acknowledgements would run commands twice if that consumer returns as a real subscriber. A fix needs an acknowledgement that names its sender's role.

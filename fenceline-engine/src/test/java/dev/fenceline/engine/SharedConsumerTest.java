@@ -242,6 +242,26 @@ final class SharedConsumerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "An acknowledgement does not say whether an executor has sent it",
+      withExceptions = AssertionError.class)
+  void skipsNothingForTheLateAcknowledgementOfAnInstanceThatHasLeftAndReturned() {
+    addApplications(2, 3, 4);
+    takeOver(2, createFiltered(2));
+    readState(4, createFiltered(2));
+    DecisionKey command = commitCommand();
+    advance(2, createFiltered(2), /* finishes= */ true);
+    revokeConsumer(4);
+    addApplications(4);
+    getGroup().acknowledgeBlocks(4);
+    readState(4, createFiltered(2));
+
+    takeOver(3, createFiltered(3));
+
+    assertThat(lookUp(command)).isEqualTo(CommandState.COMMAND_PENDING);
+  }
+
+  @Test
   void skipsNothingForTheAcknowledgementOfAFilteredExecutor() {
     addApplications(2, 3);
     takeOver(2, createFiltered(2));
