@@ -20,7 +20,9 @@ import java.util.stream.Stream;
 
 /** Brings the gateway's membership log up to date with a group's. It is thread-safe. */
 final class MembershipBarrier {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  /** It is below a call's default timeout, whose error would not name the group. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -208,6 +209,7 @@ public final class ReplicaHost {
 
   private static void logFailure(Throwable failure) {
     switch (failure) {
+      case CompletionException _ when failure.getCause() != null -> logFailure(failure.getCause());
       case StorageException _ ->
           LOGGER.error("stopping after a storage failure: {}", failure.getMessage());
       case ConfigException _, UncheckedIOException _ ->

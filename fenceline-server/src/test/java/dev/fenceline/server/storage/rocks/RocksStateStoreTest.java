@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -144,8 +145,18 @@ class RocksStateStoreTest {
       }
 
       // The views are closed only now, so the compactions so far had to keep the pruned rows.
-      fixture.runUntil(() -> true);
-      await().ignoreExceptions().until(() -> measureStateBytes() < 20_000_000);
+      // RocksDB revisits a table that it was still writing once a later view closes.
+      var lastSequence = new AtomicLong(21);
+      await()
+          .pollInSameThread()
+          .ignoreExceptions()
+          .until(
+              () -> {
+                store.storeCheckpoint(
+                    new Checkpoint(lastSequence.incrementAndGet()), StateStore.View::close);
+                fixture.runUntil(() -> true);
+                return measureStateBytes() < 20_000_000;
+              });
     }
   }
 
