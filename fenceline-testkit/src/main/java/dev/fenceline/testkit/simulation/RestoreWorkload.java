@@ -165,7 +165,9 @@ final class RestoreWorkload {
     ClientNode node =
         cluster.getCoordinator(sampler.drawIndex(cluster.getPlan().coordinatorCount()));
     if (node.isRunning()) {
-      calls.add(new PendingCall(startCall(node.getClient()), node.getProcess()));
+      Workload.runUnlessShed(
+          () -> calls.add(new PendingCall(startCall(node.getClient()), node.getProcess())),
+          () -> countEvent.accept("shed_calls"));
     }
   }
 

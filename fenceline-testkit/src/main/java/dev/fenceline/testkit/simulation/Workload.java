@@ -122,7 +122,7 @@ final class Workload {
   }
 
   /** A client sheds new calls to a group that has stalled. */
-  private static void runUnlessShed(Runnable call, Runnable onShed) {
+  static void runUnlessShed(Runnable call, Runnable onShed) {
     try {
       call.run();
     } catch (FencelineException exception) {

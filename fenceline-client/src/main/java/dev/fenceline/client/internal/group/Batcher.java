@@ -117,6 +117,7 @@ public final class Batcher {
   private boolean isBeforeGroupSlot(Queue queue, long slot) {
     int multiple = getMultiple(queue.getGroup());
     return isBusy
+        && intervalNanos > 0
         && multiple > 1
         && !queue.isUrgent()
         && Math.floorDiv(slot, multiple) == Math.floorDiv(lastSlot, multiple);
