@@ -22,22 +22,27 @@ class FollowUpWorkload:
         ]
         return 3 * steps
 
-    def race_compensations(self, generator: random.Random, decision: Json) -> None:
+    def race_compensations(self, generator: random.Random, decision: Json) -> list[Json]:
         futures = [
             self.workload.race_pool.submit(gateway.call_decision, "compensate", decision)
             for gateway in generator.choices(self.workload.gateways, k=generator.randint(1, 3))
         ]
-        for future in futures:
-            future.result()
+        return [future.result() for future in futures]
 
     def run_compensation(self, generator: random.Random) -> None:
         """Compensates a planner's decision, which may be undecided, or repeats a compensation."""
         if self.compensated_decisions and generator.random() < 0.3:
-            self.race_compensations(generator, generator.choice(self.compensated_decisions))
+            decision = generator.choice(self.compensated_decisions)
+            calls = self.race_compensations(generator, decision)
         elif self.workload.recent_decisions:
             decision = generator.choice(self.workload.recent_decisions)
-            self.race_compensations(generator, decision)
+            calls = self.race_compensations(generator, decision)
             self.compensated_decisions.append(decision)
+        else:
+            return
+        if any(call["response"].get("status") == "REVERSED" for call in calls):
+            # The checks need the reversed outcome, which a restore could lose before any call.
+            generator.choice(self.workload.gateways).call_decision("lookup", decision)
 
     def commit_effects(self, generator: random.Random, effects: Effects) -> Json:
         decision = self.workload.draw_decision(generator)
